@@ -284,3 +284,22 @@ which has the release's product code. It played the whole deck, 34 faults, and *
 | The audit's slowest change | 6.73 s, after all controllers were killed |
 | Over 10 s from the first sending | Changes of the load, while there was no majority or a logical shard had lost both replicas. They took up to 21.4 s in the three such faults that we looked at |
 | Slowest repair of an edit | 3.66 s outside an outage, and it was reported in 2 s |
+
+## Running it
+
+```sh
+python3 testing/audit --seed 1                 # about 10 minutes on 32 cores, and 50 GB
+python3 testing/audit --seed 1 --scale 0.05    # 200 switches
+```
+
+It starts a cluster under load, plays a shuffled deck of faults, and judges only what its own clients were told and what the switches logged.
+It then corrupts that evidence, to show that the judge would notice. It exits with 1 if a promise was broken, and with 2 if one was never tried.
+The deck has kills, pauses, whole and partial cuts, lost zones, slow and lossy links, overload, edits by hand, failures while shards move, and changes of members with lost disks.
+Its switches are simulated, so it judges no packet, no port's `up` and no agent. It forces no recovery under load, but `--recovered` forces one first.
+It needs Python 3, `ovs-ofctl`, `nft` and, for cuts, root.
+
+`--only WORD,…` picks faults, `--whole-deck` goes on until each has been played, and `--upgrade-from TERN` starts on an older release with the same rules version.
+`--keep` keeps the evidence for `--judge FOLDER`. `--help` has the other options.
+
+`python3 testing/audit/neighbours.py` repeats each verb on each field of a large tenant, in about 10 minutes on four free cores. A modest tenant on the same switches must never be refused, or wait 5 s.
+`CostSearchTest` and `RebuildSearchTest` are its short form, which needs no clock.

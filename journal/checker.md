@@ -66,3 +66,10 @@ At `a8ff79d`, on 32 shared cores. All 34 fault tests passed, six seeds of `Mayhe
 bundles and 561,000 changes. `tern bench --scenario random --partitionable --duration 90s` went through eight
 faults at full size and passed: 5,753,527 bundles, 204,600 changes, none unsaved, worst install 455 ms. Checking
 it took 29 s. A flood of 50,000 changes a second broke the 10 s bound once, by 52 ms.
+
+## What it excuses
+
+In a tenant of over 6,000 resources, a change of ports is compiled from those ports and what they depend on. The sum of such changes must equal a later compile of the whole.
+It follows [recoveries](../docs/recovery.md#a-new-history). If the record lacks groups from before one, or the cluster was restored, it says that it cannot judge and exits with 2.
+
+For `bounded-delay`, `tern check --help` has the options that start a change's time again. `--away` excuses a wait only if its tenant is on one of those switches, or left it too late for that to be confirmed. A wait that ran out counts too, with or without switch logs, unless `--max-delay` is longer than the wait

@@ -129,3 +129,40 @@ Under emulation a round took 25 to 30 s on that machine, and now takes 10 to 20.
 | 16 fragmented datagrams at once, since only the user-space tracker needs 4: exchanges in a round | 110 | 80 |
 
 A guest with one core took 250 s to the end of its first round, and one with two took 170.
+
+## Running and extending it
+
+| Verdict | Meaning |
+| --- | --- |
+| required | It must come out at one interface, once, with every byte as expected |
+| permitted | It may come out so. The manual promises nothing, as for a copy, or where both ends have forgotten a connection |
+| forbidden | No frame of it may come out anywhere |
+
+Each packet has a serial, so a frame is judged however late it comes. After each round, witnesses send packets through every tunnel and agent, and a refusal is proven when those have passed.
+`tern trace` must agree with the model too. A balancer may choose any one member, and must then keep to it. The model runs no health checks.
+
+| It draws | Among |
+| --- | --- |
+| families | IPv4, IPv6 |
+| paths | switched, routed, appliance, shared address, source NAT, floating IP, public prefix, hairpin; a balancer from inside, or through the gateway |
+| placements | one switch or two; on the gateway or off it; filtered or not |
+| protocols | TCP, UDP, ping, and those with no ports |
+| packets | data, resets, reused ports, reordered fragments, oversize, ICMP errors; either end first |
+| upheavals | revocation, cold and live migration, new addresses and prefixes, replaced ports, handover, moved floating IPs, another way out, failover, members that come, drain and go, changed balancers, forgetting, restarts, absent agents, switches that lag, and random changes |
+| besides | spoofing, stale MACs, odd frames, bursts of fragments, ARP, solicitations, extension headers, forged advertisements, careless plugging, SCTP and its like, and guests that use one port through a router |
+
+A run goes on until a packet has combined each pair from two of the first six rows, and fails if one is never drawn, or if it judged under 10,000 packets. A failure prints its seed, and the story of the one conversation that went wrong.
+
+| Option | Meaning |
+| --- | --- |
+| `-Dtern.rounds=N` | play at least so many rounds |
+| `-Dtern.conversation=N` | with the seed: play the upheavals, and send only the conversation that a failure named |
+| `-Dtern.known.faults=true` | also require the packets that an open bug loses. `KnownFaults` lists them |
+| `-Dtern.trace.one.in=1` | trace every first packet |
+
+A second, short test plays `PastLeaks`: upheavals in the orders that have led to leaks.
+
+**To add a feature,** write one file in `model/features`, and list it in `Features`. It implements a role of `Feature`, such as `Path`, `Protocol`, `Move` or `Upheaval`, or else `Family`.
+Its `never()` names what it cannot be combined with. All its other pairs must then be drawn.
+
+On the kernel datapath, a run takes 40 minutes.

@@ -102,3 +102,21 @@ The price: if a switch was slow, and its driver alone is then cut off from it, t
 - The first trade still happens, and costs a slow switch several seconds. Twelve sampled waits ran out during the delay.
 - An input controller peaks at 5.0 to 5.7 GB. After a power loss it was ready in 23 to 38 s: 9 s to load its snapshot, and the rest to catch up under load.
 - Bundles a second did not fall, and the `installs` thread still takes 0.35 to 0.55 cores.
+
+## Faults with tools/fleet
+
+[The manual](../docs/testing.md#on-several-machines) has the steps of a calm run.
+
+| During a load | Steps |
+| --- | --- |
+| A zone fails, and returns | `crash --only zone-1`, then `start --only zone-1`. Give the load `--wait-reachable` |
+| All controllers do | the same with `--only input,logical,chassis`. Give the load `--outages` and a long `--retry-for` |
+| A logical or chassis controller's machine is gone | `replace OLD_HOST NEW_HOST`, on the new host too |
+| The load has a giant tenant | make the plan with `--shared-rules` |
+| Controllers are profiled | `profile` |
+
+Cuts and true losses of power must come from outside. While Tern is stopped, `python3 tools/fleet floor -- --turn 30 --rounds 1` runs the floor on the same hosts. End it with `stop`.
+
+`report --fault FROM:BACK:TO` also prints the slowest change of a fault, and how soon after it the backlog was gone and all switches were current.
+
+`check` needs only the generators and the hosts of switches. For the check, each host of switches compiles one stretch of the record with `tern check --forecast`. They swap the results, and each judges its own logs.

@@ -39,3 +39,11 @@ An error could hide only if the product made the same one, and it vanished again
 `SharedRulesCheckTest` repeats every corruption of `CheckTest` on numbered logs, and adds four. `FidelityTest` runs both kinds of switch beside Open vSwitch. `tools/mutants` has four mutants of the checker.
 Eight more were made in the switch, and `SharedRulesTest` caught each. They dropped the comparison of bytes, variants of a key, a key's one first rule, a mask's table, its undoing,
 the log's net effect, its exact numbers, and the order of a dump. The switch's tests also passed with the address and undefined-behaviour sanitizers.
+
+## Using them
+
+With `--shared-rules`, which `tern up`, `tern bench` and `tern switches` also take, the switches of a folder keep each distinct rule once, and each has a bit for it.
+A table of 200,000 rules then takes 0.2 MB in place of 30. `SharedRulesTest` compares the two kinds.
+
+An entry of `del` or `add` may then be `[FIRST,"HEX"]`, in which bit i of digit j stands for the rule with the number FIRST + 4j + i. `shared-rules.txt` has their lines, as `NUMBER "RULE"`, and must stay beside the logs.
+Only `tern check` and `tern bench` read such logs. The sparse file `shared-rules` is of use to running switches alone. Both grow with each new rule, by 300 bytes together.

@@ -36,3 +36,25 @@ and it is not portable.
 
 The second wake-up of each bundle, for the commit after the barrier, is the price of never committing half a bundle. No change
 to the switch removes it.
+
+## Using it
+
+It keeps a rule table, and forwards nothing. `FidelityTest` compares its answers with Open vSwitch's, and `ovs-ofctl -O OpenFlow15` can dump,
+add and delete its flows. `SIGUSR1` makes it refuse to commit rules, until `SIGUSR2`.
+Unlike Open vSwitch, it never overlooks a rule in a deletion by mask because the same bundle added it.
+
+```
+tern-switch --listen IP:PORT --datapath-id HEX --log FILE [--bundle-idle-ms 10000] [--shared-rules FOLDER]
+```
+
+It logs a line for each start, and one for each bundle before confirming it:
+
+```
+{"time_us": 1799100000000000, "boot": true}
+{"time_us": 1799100000123456, "from": 0, "to": 41, "del": [], "add": ["table=3,priority=4,reg1=0x5 actions=output:5"]}
+```
+
+`from` and `to` are the version rule's groups. Apply every `del`, then every `add`, which replaces a rule with the same table, priority and match.
+Rules are spelt as in `tern rules`, not as in `dump-flows`.
+
+[Shared rules](shared-rules.md#using-them) have a shorter form.
