@@ -67,7 +67,7 @@ bundles and 561,000 changes. `tern bench --scenario random --partitionable --dur
 faults at full size and passed: 5,753,527 bundles, 204,600 changes, none unsaved, worst install 455 ms. Checking
 it took 29 s. A flood of 50,000 changes a second broke the 10 s bound once, by 52 ms.
 
-## What it excuses
+## What it can judge
 
 In a tenant of over 6,000 resources, a change of ports is compiled from those ports and what they depend on. The sum of such changes must equal a later compile of the whole.
 It follows [recoveries](../docs/recovery.md#a-new-history). If the record lacks groups from before one, or the cluster was restored, it says that it cannot judge and exits with 2.

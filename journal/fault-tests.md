@@ -5,7 +5,7 @@ What they do, and how to run them for longer. [The manual](../docs/testing.md) h
 `PipelineSimulationTest` runs the three layers on a seeded clock and network, among random faults. `HealingSimulationTest` also moves shards: by stale and
 senseless maps, and by the real planner while zones fail and nodes die at each step of a move.
 
-The forwarding tests mostly use the network namespaces of `tools/rack`, and are skipped without root.
+Most forwarding tests use the network namespaces of `tools/rack`, and are skipped without root.
 They take an attempt for refused only once later packets have passed between all switches, or all switches have come to rest.
 Their user-space switches run with `--disable-system-route`, as [the manual advises](../docs/switches.md#limits-of-open-vswitch). One test in `SwitchCachesTest` shows what is lost without it.
 
@@ -24,7 +24,7 @@ tools/mvn -pl controllers/input -am test -Dtest=CostSearchTest -Dsurefire.failIf
 ```
 
 A killed process loses no written data, so `PowerLossTest` looks for a missing `fsync` on a copy of a loop device, which needs root.
-The journal has [a run with real power cuts](figures-0.2.0.md#thirty-minutes-of-faults), and [describes the tests in full](inside-the-layers.md#the-load-in-full).
+Other entries have [a run with real power cuts](figures-0.2.0.md#thirty-minutes-of-faults), and [the tests in full](inside-the-layers.md#the-load-in-full).
 
 `testing/record` plays every kind of request. Each gateway, member or node that Tern gives up needs a fault. A lost switch or node must be replaced in time, also while the leader's disk hangs.
 `PromisedLossesTest` does under half cuts what `upgrade_losses.py` does, and `BadReleaseTest` plays `--test-rules broken` with real guests.

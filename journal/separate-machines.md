@@ -119,4 +119,4 @@ Cuts and true losses of power must come from outside. While Tern is stopped, `py
 
 `report --fault FROM:BACK:TO` also prints the slowest change of a fault, and how soon after it the backlog was gone and all switches were current.
 
-`check` needs only the generators and the hosts of switches. For the check, each host of switches compiles one stretch of the record with `tern check --forecast`. They swap the results, and each judges its own logs.
+`check` needs only the generators and the hosts of switches. Each host of switches compiles one stretch of the record with `tern check --forecast`. They swap the results, and each judges its own logs.
