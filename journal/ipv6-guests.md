@@ -72,3 +72,13 @@ the switch credits a cached flow's later packets to the rules that it finds when
 | resting after it | 3 to 18 ms | 0 of 20 |
 
 The window is not closed, and the manual says so. Handing uncounted packets to the agent would close it, but a failover would then send a whole gateway's traffic there.
+
+## Rates and times
+
+These details of [the manual](../docs/guests.md#ipv6) hold as of 0.8.0.
+
+- Advertisements go out on request, each minute, and within a second of a change. They name `fe80::1` as the router.
+- A guest asks for its neighbours and its router again every 10 to 30 minutes, unless TCP shows that they are there. Its address and route outlast the agent by over two hours.
+- When `cidr6` or `ip6` changes, SLAAC follows at once, and DHCPv6 at its next renewal.
+- A port may ask 500 times a second, in bursts of 1,000. Past that its switch drops its questions for a second or two.
+- The agent answers solicitations from the switch's own rules.
