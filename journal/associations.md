@@ -45,3 +45,15 @@ Packets of 1,200 bytes between two hypervisors in namespaces, all on four shared
 | Arrived of 30,000, at 10,000 a second | all | 19,998, as the allowance is 5,000 a second |
 
 Two ends on one hypervisor forget together when its agent restarts. So do all when the rules are upgraded, unless a packet passes in between. A server is then heard again once its client has sent.
+
+## Limits
+
+These hold as of 0.8.0, also for protocol 58 in IPv4. A restart of the agent makes that end forget its flows, as a restart of Open vSwitch does.
+
+| Limit | Value |
+| --- | --- |
+| Packets of one port or outside address, both ways together | 5,000 a second, in bursts of 10,000. Past that, all are dropped for a second or two |
+| Packets of one sender that the port refuses; that come from outside and are not answered yet | 100 a second; 2,500. Past that, only this sender's are dropped |
+| Packets from all addresses that have had no answer, if they come from outside or no ingress rule allows them | another 5,000 a second |
+| Flows of one hypervisor | 32,768. Past that, the port with most loses its idlest |
+| Silence after which a flow is forgotten | 5 minutes |

@@ -77,3 +77,16 @@ the pin, whatever has changed. A client that sends first is [drawn again](bugs/l
 **One source port, directly and through the balancer at once.** The member's guest sees one connection, so only another client port could part them.
 Flipping that port's lowest bit needs no state, but only moves the collision to the neighbouring port. Clients that count their ports upwards never collide today, and then would.
 Two balancers never collide, since each target port of a member serves one listener.
+
+## Rare cases
+
+These details of [the manual](../docs/packets.md#load-balancers) hold as of 0.8.0.
+
+- A member sees its own address and `target_port` as the destination. If it draws itself, it sees the balancer's address as the client's, and needs no ingress rule.
+- The draw goes by the last bits of the client's address and port. A flow with no answer, or one that an appliance passes on through a single port, has no pin and follows the draw.
+- An ICMP error quotes what its receiver sent.
+- A pin is lost when the client migrates, or its switch or the gateway forgets the connection, until the member next sends.
+- If a client uses one source port for a member's `target_port` directly and through the balancer, with TCP the second fails. With UDP the answers take the way of the latest request.
+  While the member holds the first in `TIME_WAIT`, the second can take seconds to open.
+- A member's switch that has forgotten a flow sends its answers both ways until the client sends again. A datagram may then also arrive from the member's own address, if the groups allow that.
+- If both ends have forgotten a TCP connection to a member's `target_port`, balanced or direct, it goes on only when the client sends, whatever the groups allow.

@@ -121,3 +121,22 @@ With 1,000 new UDP flows between two ports of one user-space switch, on a shared
 The last row is the price of trying a datagram as a reply, which reads its source port. One more rule in
 such groups spares all the others. The first row was 4,002 at first: the port number was still in a
 register at the second visit to the tracker, and so split the cache again.
+
+## Rare cases
+
+These details of [the manual](../docs/packets.md#connections) hold as of 0.8.0.
+
+[Some IPv6 errors](ipv6.md#rare-cases) need the agent, and so do errors for a server that only a `remote_cidr` opens to its outside client.
+
+Between two guests, UDP with equal ports, GRE and ESP have no client. If an end loses the ingress rule that let the other open such a flow, it may
+open the flow itself. If the opener loses its egress rule instead, the flow [stays shut both ways](bugs/allowed-flow-blocked-by-revoked-reverse.md) until both have been silent for some minutes.
+
+IPsec in UDP needs no floating IP. On the user-space datapath, only one guest of a router at a time reaches a host by SCTP, DCCP or UDP-Lite.
+
+| After one switch has forgotten a connection | What happens |
+| --- | --- |
+| The second end forgets it before the first has had a packet of it, or a reply comes in fragments | It goes on only when the side that opened it sends again |
+| The same, and the groups allow both directions | It goes on at once. TCP needs the rules for both directions from then on. For other protocols whoever speaks first counts as the opener, and [revocations go by that guess](bugs/revocation-goes-by-a-guess.md) |
+| The receiver of a flow that was never answered forgets it, and then speaks first | The flow may need the rules for both directions from then on, since an end that has only sent does not know that it opened it. If the receiver's rule was revoked before it spoke, it opens a flow of its own |
+
+The user-space datapath keeps a TCP connection that it has learnt this way for only 30 s, until each end has acknowledged a segment of the other.

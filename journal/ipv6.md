@@ -44,3 +44,14 @@ On the kernel, a run with only IPv6's conversations and without metadata and nam
 
 - `tern addresses` lists no prefixes, and `apply --in-parts` does not keep `auto` from taking a prefix that a later part names. That part then gets a 409.
 - IPv6 from outside shares the router's zone, and so its limit on connections, with source NAT.
+
+## Rare cases
+
+These details of [the manual](../docs/ipv6.md) hold as of 0.8.0.
+
+- An error goes through the hypervisor's agent if it is for a filtered server, or for a client whose switch has learnt the connection again from a reply. Such errors are dropped while the agent is down, and if they come in fragments.
+  A port takes 1,000 of them a second from one address, and 5,000 from one network or from the outside. Past that, it takes none from there for a second or two.
+- The user-space datapath drops an error from outside that quotes a fragment.
+- DHCPv6 from one port's `ip6` to another's is UDP like any other.
+- The gateway answers solicitations for the ports' addresses, and for those that a static route leads to a port, with the router's outside MAC.
+- A router answers no ping at `fe80::1`.

@@ -79,3 +79,10 @@ Open vSwitch updates its cache of verdicts just after it confirms a bundle, so a
 a moment ago could be dropped once more after `wait=installed`. In 200 tries (drop a packet, allow it,
 wait, send it again) that never happened, though the test's own injection takes some time. Nothing in
 OpenFlow closes the window, so tests of changed verdicts empty the cache, and the test of a new port does not.
+
+## When the MAC decides
+
+Within a network, a frame goes to the port that has its destination IP. The destination MAC decides if no port has that IP, if the frame is for an appliance or a shared next hop,
+or if a port with address pairs sends it to a shared address.
+
+A trace sends to the MAC that ARP answers for the next hop, which may be one of the subnet's `host_routes`. One with `--from` cannot be ARP. Its 100 MB of heap hold for any tenant within the [limits](../docs/resources.md#limits).
