@@ -52,3 +52,17 @@ All ran on four cores of a busy machine, at a load of 30 to 70, so these are one
 | flapping | 357, 217, 222 | 6.6, 5.6, 5.3 | 28, 27, 22 |
 
 We had thought that the rate alone mattered. It was the bursts.
+
+## Bounds of a check
+
+Each check has one connection at a time, and reads about 16 KiB of an answer at most. An appliance that uses the subnet's `gateway_ip` [can call the checked port](bugs/health-check-cuts-off-the-gateways-address.md) only from ports of 32,768 and up, as Linux and Windows do.
+
+## What a change costs
+
+A change of members writes one resource, and a few rules on each of the tenant's switches.
+These times until a change is installed are from one run of `tools/time-balancers` each, on four cores of a busy machine, so compare them only within a row.
+
+| | Median | 99th percentile |
+| --- | --- | --- |
+| The 64th member, against a port, in a tenant of 100,000 ports on 50 simulated switches | 12.2 against 9.3 ms | 35 against 35 ms |
+| Another tenant's port while 10,240 members flap on its four real switches, against calm | 5.3 to 6.6 against 4.7 ms | 22 to 28 against 16 ms |
