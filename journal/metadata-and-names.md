@@ -38,3 +38,22 @@ A flood that saturates the switch itself was not tried: that is for a port's lim
 - A rate in the process does not protect others from a flood: all guests share the socket's queue. So a flood is handed back to the switch, in the table that already hushes DHCP.
 - When all places were taken, each further guest at first kept one. A stub resolver asks for A and AAAA at once, so eight guests with slow queries could have cost all others a timeout. Each now keeps a quarter of its own.
 - A killed process seemed to cost only a retransmission. Its namespace lingers while connections close, and meanwhile answers with resets. The packet model met that after an agent's restart, with seed 3. The process now deletes its device as it ends; only after a SIGKILL of its own is that left to the next.
+
+## Rare cases
+
+These details of [the manual](../docs/metadata-and-names.md) hold as of 0.8.0.
+
+- Any next hop leads to the service address. Only TCP port 80 and port 53 are taken, each while its service is on.
+- A guest uses one route to that address, and prefers that of a subnet with metadata. So [two subnets need two addresses](bugs/second-network-takes-the-metadata-route.md) if only the other has names, or if the guest runs systemd-networkd.
+- When a port's `instance_id` is replaced or removed, the port is plugged in afresh. It stays a member of its load balancers, and may answer their clients.
+- One of the tenant's domains itself gets an empty answer, and never NXDOMAIN, which would deny the names below it.
+- The next resolver is tried if one is silent, fails or refuses.
+- A port with a `hostname` such as `host-10-0-1-5` also has a name like `host-fd00--5` for its `ip6`, in both directions, as under Neutron.
+- `network_names_only` hides other networks' domains too.
+- The agent starts the process once it has `--metadata` or `--resolvers`, or a port to serve or to check. It stops with the agent. Guests reach it through the device `tern-services`, in a network namespace that leads nowhere else.
+- A port has as many places again for datagrams that await the resolvers, so silent resolvers cost it neither its own names nor metadata.
+- A name that many ports share counts once more for each 16 of them, whenever the switch's rules have changed since it was last read.
+- After 100 refusals within a second, the switch itself drops that port's requests for a second or two.
+
+In `testing/cloud-guest/crowd`, on three busy cores and the user-space datapath, the first requests of 100 guests at once all succeeded. The process took 65 MiB when idle, and 82 MiB at most.
+`testing/cloud-guest/run` also migrates its guest live.
