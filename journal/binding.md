@@ -101,3 +101,35 @@ The plan was to end with less code. The product grew by about 700 lines: the pro
 With real taps, no datagram crossed tenants in any story of `testing/hypervisor/stories.py` on the user-space datapath, or, but for the
 case above, in those that need no controller on the kernel's. Two upgrades from 0.3.0 lost none of 19,445 datagrams. Under Debian's systemd, with no JDK installed,
 the unit replaced the guard's, and the watchdog restarted a stopped agent.
+
+## Rare cases
+
+These details of [the manual](../docs/switches.md) hold as of 0.8.0.
+
+**Attaching**
+
+- Under systemd, `tern-attach` copies the release to `/usr/local/lib/tern`.
+- It fails, and says so, if the user of `ovs-vswitchd` cannot read the three files: on Fedora and RHEL, give them to `openvswitch`. It also fails if the host lacks a datapath or Geneve tunnels: load the kernel's modules, or give `--datapath-type netdev`.
+- Open vSwitch has only one certificate, so Tern cannot share it with OVN.
+- If `fail_mode` changes, Open vSwitch drops its rules, and `flood_vlans` and the `no-flood` flags keep it from passing anything until the agent and a controller have mended that. `tern-attach --remove` clears them, with all else that is Tern's.
+
+**After `ovs-ctl restart`,** the saved rules may allow what has been revoked if a change arrived after they were saved, or the agent was down or hung. Guests then wait until a controller with every saved change reconnects, in under a second.
+If the agent was down or hung, that [needs a majority of input controllers](bugs/unwitnessed-restart-needs-a-controller.md).
+
+**Plugging in.** A port is down again if its device vanishes, is set down, or is given the flag `no-forward` or `no-receive`. An interface keeps its number and its label, and Tern changes its qdiscs only for the port's limits.
+The feeder comes a moment after the port is up. Sampling sees incoming packets there, as mirrors do.
+
+| Case | What happens |
+| --- | --- |
+| Two interfaces have one label | The first keeps the port until it is unplugged, set down or gone |
+| A device comes back under an old label, as in a soft reboot | It gets nothing until you remove its port and add it again, or give it another label. The agent logs that |
+| The same, but it is libvirt's tap for the label's `attached-mac`, or its name has the label's first 11 characters, as under Nova | It is served at once. Where libvirt made the last tap, only the MAC counts |
+| Open vSwitch makes the device, with `type=internal` or `tap` | Set it up too. In another network namespace it counts as up. Do not rename it there: on the kernel datapath, Open vSwitch then replaces it when any port is added |
+
+**The agent**
+
+- The rules know a port only by its mark, a hash of its `iface_id`. The agent keeps the marks in tables 240 and 241, and talks only to the local Open vSwitch. Only the services' process talks to the compute service and the resolvers. On a gateway it reads the switch's own key, to sign what it tells the other gateways.
+- It mends the bridge's Geneve port, listener, `protocols`, `fail_mode` and prefix trees, and reports another Geneve port that would take Tern's traffic.
+- It ends the bridge's OpenFlow connections when an authority leaves `ca.pem`, so that only the others' controllers come back.
+- It probes the tunnel to each hypervisor with which this one shares a tenant, 8 of them every 3 s.
+- While it is down, chassis controllers cut off a device that vanishes.

@@ -33,7 +33,7 @@ nothing.
 All three showed only on the kernel's datapath.
 
 - A packet that lies about its IP length gets its sender's next packets dropped. No rule can prevent it; see
-  [the limits](../docs/switches.md#limits-of-open-vswitch). The tests expect only that other senders are unharmed.
+  [the limits](#limits-of-open-vswitch). The tests expect only that other senders are unharmed.
 - A flood of new flows kept another tenant from connecting for 15 s, because the kernel queues all ports' cache misses together.
   There the test expects only that cached flows go on, and that new ones work afterwards.
 - A port was `up` while its interface still had an `ofport_request`. With the controllers killed at that moment, the next tap of
@@ -67,3 +67,17 @@ Its frames carry no data, so TCP's windows are left to `SequencesTest`. It has n
 
 On a shared machine, the five classes with real stacks took about 3.5 minutes in user space. On the kernel a guest takes about 40 s
 to be ready, and a test 7 to 20 s. That is too slow for CI, so it is one command, `tools/kernel-test`.
+
+## Limits of Open vSwitch
+
+Beside [the four windows](../docs/switches.md#limits-of-open-vswitch), these hold as of 0.8.0. They cost only packets.
+
+| Limit | Remedy |
+| --- | --- |
+| On the kernel datapath, `ovs-appctl revalidator/purge` during a flood of new flows can end Open vSwitch 3.1.0. | Do not run it then. Tern never does. |
+| All guests share the room for incomplete datagrams, so one can delay the others' fragments. | None. |
+| On the kernel datapath, a packet that lies about its length can block that protocol from its own sender to its receiver. | It ends with the switch's next change, or after 10 quiet seconds. |
+| On the user-space datapath, a datagram to or from a filtered port may have 32 fragments, all but the last of 400 bytes or more. The same goes for a balancer's unfiltered member, in its listeners' protocols and in IPv6. A filtered port also loses IPv6 fragments with destination options behind the fragment header. | Use the kernel datapath. |
+| The user-space datapath does not finish checksums that a guest leaves to its NIC, so that guest gets no TCP. | Give a virtio NIC `csum=off`, or run `ethtool -K eth0 tx off` in the guest. On Open vSwitch 4.0, set `other_config:userspace-tso-enable=true` before `ovs-vswitchd` starts instead; on 3.1 that does not help across a tunnel. |
+| The user-space datapath drops tunnel traffic for a moment when a device of its host comes or goes, such as a tap or its feeder. | [Start it with `--disable-system-route`](../docs/guests.md#live-migration). |
+| While `ovsdb-server` is stopped, the switch answers no controller, and the user-space datapath forwards nothing. | Start it. |

@@ -50,7 +50,7 @@ Each is fixed, no bug, or open. A limit is open by design, and [open-faults](ope
 | K58 | A changed `fail_mode` joined tenants | [Fixed](bugs/lost-fail-mode-joins-tenants.md) |
 | K59 to K61, K65, K71, K79, K90 | Forgotten switches, ports bound by number, keys after a restore, the cluster file's token, a failed write, a whole shard down, a switch that restarts in an outage | Limits |
 | K62, K120 | A flood on the kernel datapath | [Open](bugs/flood-stops-other-tenants-new-flows.md) |
-| K63, K64, K76, K96, K97, K119, K121 | Fragments, cached verdicts, a stopped database, lying lengths | [Limits of Open vSwitch](../docs/switches.md#limits-of-open-vswitch) |
+| K63, K64, K76, K96, K97, K119, K121 | Fragments, cached verdicts, a stopped database, lying lengths | [Limits of Open vSwitch](forwarding-tests.md#limits-of-open-vswitch) |
 | K66 | A tenant sees group numbers | No bug: they name nobody |
 | K69 | A member on a slow link never caught up | [Fixed](bugs/slow-link-never-catches-up.md) |
 | K74 | A very old change waited for a stranger's switch | [Not a fault](bugs/old-change-waits-for-strangers-switch.md) |

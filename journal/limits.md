@@ -63,3 +63,25 @@ A test that purged the cache in a flood ended `ovs-vswitchd`. Its log was not ke
 While the agent is stopped, the room is not given back for up to that 1 s. Rates on real hardware were not measured.
 
 **What stays.** A flood still takes CPU from the switch, and room in its cache.
+
+## What guests share
+
+These details of [the manual](../docs/switches.md#what-guests-share) hold as of 0.8.0.
+
+| On a hypervisor or gateway | What one guest can take |
+| --- | --- |
+| The kernel's queues of cache misses | [A share](../docs/switches.md#new-flows) |
+| The connection table | [A share](../docs/switches.md#connections), once it is half full |
+| The threads of `ovs-vswitchd`, its cache of flows, the uplink and the tunnel's NIC | Anything, unless its port has [limits](../docs/guests.md#limits). In user space one thread serves the interfaces in turn |
+| The user-space datapath's one sending socket | Nothing that lasts, since no port is shaped there |
+| The datapath's room for incomplete datagrams | All of it |
+| The switch's queue to the agent, and the agent's thread that answers | A rate for each port or outside address: 20 a second for DHCP, 500 for solicitations, and up to 10,000 for relayed packets. The switch drops the rest. Many ports together can still fill that queue |
+| The agent's 32,768 associations, and its 2 MiB each for their fragments and for balancers' | What others leave, since the port that has most gives way |
+| A gateway's 4,096 known and 256 wanted neighbours | All but the physical routers. Another tenant's neighbour is then asked for again |
+| The services' device, sockets and heap | [A rate, and a number of open requests](../docs/metadata-and-names.md#bounds) |
+| The thread for health checks, and its 4,096 checks | One connection for each check. The tenants with most checks go short |
+| The threads that send advertisements and announcements, and nudges after a failover | Its turn, at 512 and 5,000 a second |
+
+ARP requests and gateway pings wait in the queue of cache misses too. Flows that the kernel has cached do not pass there. One sender gets at most half, a second half of the rest, and so on.
+A sender is an interface, an uplink too, or a network behind the tunnel. Its share is split in the same way among the MACs that it sends to, so a flood to one outside address leaves room for the others.
+The agent attaches its filter within 2 s of its own start, or that of `ovs-vswitchd`. Where there is no filter, an `egress_kpps` still holds a guest back.

@@ -25,7 +25,7 @@ This page adds what is no bug: limits that follow from the design, misses of spe
 | Tunnels are neither encrypted nor authenticated | That would be a new feature |
 | Among 200 hypervisors a blocked tunnel can take 80 s to show, and `up` does not change for it. Nor does it when a guest sets its own end down, also if that is [an internal device](bugs/internal-device-reads-as-up.md) in the guest's namespace | `up` is about the device in the hypervisor's namespace |
 | A switch that restarts while no controller reaches it stays empty | A copy kept on the hypervisor could be older than a revocation |
-| All guests of a hypervisor share the room for fragments, a cached verdict can outlast `installed` by milliseconds, and a stopped `ovsdb-server` stops the switch | These are [limits of Open vSwitch](../docs/switches.md#limits-of-open-vswitch) |
+| All guests of a hypervisor share the room for fragments, a cached verdict can outlast `installed` by milliseconds, and a stopped `ovsdb-server` stops the switch | These are [limits of Open vSwitch](forwarding-tests.md#limits-of-open-vswitch) |
 
 ## Speed
 

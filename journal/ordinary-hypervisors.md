@@ -59,3 +59,12 @@ A released number [rests](number-reuse.md) for 20,000 changes, and one change ca
 Resting only spares a change the wait for a switch; the refusal of an unsettled number is what keeps tenants apart. A second pass that ignores
 resting would cost 32,000 look-ups for each port. So from feature level 4 a change passes over at most 16 resting numbers, and then takes the
 next. Ofports had the same fault at twice the count.
+
+## Details of sharing the table
+
+These details of [the manual](../docs/switches.md#connections) hold as of 0.8.0.
+
+- A port is limited only if deleting the connections of ports that have left was not enough. Its limit ends when it is within its part, or the table is under 3/8 full.
+- The agent looks once a second, or every few while the table has room for millions more, and takes some seconds to count a large table.
+- For the kernel's table, it raises `nf_conntrack_max` and `nf_conntrack_buckets`, and never lowers them. For one in user space, it sets the datapath's size and its limits on fragments.
+- If the database has a limit for any zone, the agent keeps its own there too.

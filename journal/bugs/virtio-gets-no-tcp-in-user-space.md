@@ -4,7 +4,7 @@ Status: open
 
 **Found by** the review of 0.6.0's known bugs.
 
-**How it showed.** A guest could not be logged in to on Open vSwitch 3.1. The [manual](../../docs/switches.md#limits-of-open-vswitch) has the remedies.
+**How it showed.** A guest could not be logged in to on Open vSwitch 3.1. [The list of limits](../forwarding-tests.md#limits-of-open-vswitch) has the remedies.
 
 **Cause.** That datapath does not finish checksums that a guest leaves to its NIC.
 
