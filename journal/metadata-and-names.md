@@ -50,7 +50,7 @@ These details of [the manual](../docs/metadata-and-names.md) hold as of 0.8.0.
 - The next resolver is tried if one is silent, fails or refuses.
 - A port with a `hostname` such as `host-10-0-1-5` also has a name like `host-fd00--5` for its `ip6`, in both directions, as under Neutron.
 - `network_names_only` hides other networks' domains too.
-- The agent starts the process once it has `--metadata` or `--resolvers`, or a port to serve or to check. It stops with the agent. Guests reach it through the device `tern-services`, in a network namespace that leads nowhere else.
+- The agent starts the process once it has `--metadata`, `--metadata-secret` or `--resolvers`, or a port to serve or to check. It stops with the agent. Guests reach it through the device `tern-services`, in a network namespace that leads nowhere else.
 - A port has as many places again for datagrams that await the resolvers, so silent resolvers cost it neither its own names nor metadata.
 - A name that many ports share counts once more for each 16 of them, whenever the switch's rules have changed since it was last read.
 - After 100 refusals within a second, the switch itself drops that port's requests for a second or two.

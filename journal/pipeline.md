@@ -85,4 +85,6 @@ OpenFlow closes the window, so tests of changed verdicts empty the cache, and th
 Within a network, a frame goes to the port that has its destination IP. The destination MAC decides if no port has that IP, if the frame is for an appliance or a shared next hop,
 or if a port with address pairs sends it to a shared address.
 
+## Details of a trace
+
 A trace sends to the MAC that ARP answers for the next hop, which may be one of the subnet's `host_routes`. One with `--from` cannot be ARP. Its 100 MB of heap hold for any tenant within the [limits](../docs/resources.md#limits).

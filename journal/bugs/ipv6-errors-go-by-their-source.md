@@ -26,7 +26,7 @@ The agent keeps nothing and decides nothing, and without it the error is dropped
 | Waive only the range, and keep the protocol and ports | It doubles the rules of each entry with a range, and the case above still passes |
 | Note a part of the address | It cannot judge a longer range |
 
-**Cost.** A sender outside that forges many sources can use up a server's [allowance](../../docs/ipv6.md#sizes-and-errors) for errors from outside. It needs a connection that the server's switch tracks.
+**Cost.** A sender outside that forges many sources can use up a server's [allowance](../ipv6.md#rare-cases) for errors from outside. It needs a connection that the server's switch tracks.
 
 **Test.** `Ipv6Test.noErrorPassesForARevokedConnection` and `aRoutersErrorPassesForAnAllowedConnection`. The packet model now judges both families' errors alike, while the receiver has an agent.
 It found the first build wrong for port ranges, whose digits a second reading of the quote overwrote.
