@@ -90,3 +90,12 @@ These details of [the manual](../docs/packets.md#load-balancers) hold as of 0.8.
   While the member holds the first in `TIME_WAIT`, the second can take seconds to open.
 - A member's switch that has forgotten a flow sends its answers both ways until the client sends again. A datagram may then also arrive from the member's own address, if the groups allow that.
 - If both ends have forgotten a TCP connection to a member's `target_port`, balanced or direct, it goes on only when the client sends, whatever the groups allow.
+
+## A request's journey
+
+1. A balancer's address is in `ADDRESSES`, with a MAC that all balancers share. So the client's side routes and filters a request like any other. `PINNED` adds the slot of the member that first answered.
+2. `LOCATE` leads that MAC to `LISTENER`. `KEEP` tries the pinned slot in `MEMBER`, and `DRAW` then tries hashed ones.
+3. `WRITE_FLOW` writes the member's address and port. `TAG` marks the source MAC, so that the member's switch notes in the label that the connection is balanced, and in the mark through which listener.
+4. An answer with that note gets the balancer's address from `TARGET_PORT`, after the member's filter. Its tag names the slot, which the client's switch or the gateway keeps.
+
+Rules cannot reach the ports of fragments and ICMP errors, so the agent reads and rewrites those.

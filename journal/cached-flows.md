@@ -116,3 +116,9 @@ These were reasoned, and not built.
 - A group whose UDP ports lie on both sides of 32768, or begin at 0, still costs a flow for each source port of its guests' own datagrams.
 - Prefixes are rounded up to 4 bits, and to 16 in IPv6.
 - Nothing has entered tc or a network card: Debian's kernel cannot share recirculation with tc.
+
+## The design in short
+
+A switch caches a flow for each value of the bits that an action copies, and translates all its flows again at every install.
+So no rule copies an outside address or a client's port for an ordinary packet. A `remote_cidr` is tried last, shortest prefix first, and copies only as far as that reaches.
+A balancer draws by 10 bits for TCP and 12 for UDP. For IPv6 the agent gives four tables prefix trees. No flow of an open connection matches the tracker's tuple, which network cards cannot.

@@ -139,4 +139,6 @@ IPsec in UDP needs no floating IP. On the user-space datapath, only one guest of
 | The same, and the groups allow both directions | It goes on at once. TCP needs the rules for both directions from then on. For other protocols whoever speaks first counts as the opener, and [revocations go by that guess](bugs/revocation-goes-by-a-guess.md) |
 | The receiver of a flow that was never answered forgets it, and then speaks first | The flow may need the rules for both directions from then on, since an end that has only sent does not know that it opened it. If the receiver's rule was revoked before it spoke, it opens a flow of its own |
 
-The user-space datapath keeps a TCP connection that it has learnt this way for only 30 s, until each end has acknowledged a segment of the other.
+A gateway makes its claims from what the port's switch has told it of the connection.
+
+The user-space datapath keeps a TCP connection that it has learnt again for only 30 s, until each end has acknowledged a segment of the other.

@@ -55,3 +55,10 @@ These details of [the manual](../docs/ipv6.md) hold as of 0.8.0.
 - DHCPv6 from one port's `ip6` to another's is UDP like any other.
 - The gateway answers solicitations for the ports' addresses, and for those that a static route leads to a port, with the router's outside MAC.
 - A router answers no ping at `fe80::1`.
+
+## In the rules
+
+A port's IPv4 address is the *alias* of its IPv6 one. Where a rule for IPv4 loads an address into `ADDRESS`, its twin for IPv6 looks the alias up in `ALIAS`.
+So both families share the rules for identities, remote groups and next hops. `Twins` makes IPv6's base rules from IPv4's.
+Groups are tried with the top bit of `GROUP` set, so no allow rule serves both.
+Rules cannot read the connection of an error for a server. For IPv4 it is noted in the label. For IPv6, and for an outside address, the agent reads it from the quoted packet.
