@@ -43,3 +43,8 @@ A retried request left a second token, since only a hash is saved and the first 
 A dead hypervisor held each of its tenants' events for 60 s, and then the follower never heard of the install. The feed now says
 `installed: false` after 2 s, and again when it is installed. The cursor must remember what is owed, and stay short for days.
 It lists the latest 200, and folds older ones into one run whose changes are all told again. That can repeat an event, and never loses one.
+
+## Clocks
+
+Nothing expires by age until a controller has run for a day, or by a leap of its clock until that has lasted a day.
+The `gaps` of `GET /v1/audit` are widened by any span over which the leaders' clocks went back.

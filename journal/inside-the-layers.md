@@ -648,3 +648,18 @@ passed [100,000 seeds](simulation.md) in an earlier release.
 
 A killed process loses no written data, so these tests cannot notice a missing `fsync`. That takes
 machines whose power can be cut; [the figures of 0.2.0](figures-0.2.0.md#thirty-minutes-of-faults) have such a run.
+
+## Metrics
+
+Each metric describes itself at `/metrics`, as do the usual ones of a JVM and its process. This is what those texts leave out.
+
+| Metric | |
+| --- | --- |
+| `tern_input_fatal_losses`, `tern_input_zones` | Both are up to 10 s old. The first has no value while it is not known |
+| `tern_input_changes_total` | Every input controller counts all changes |
+| `tern_input_backlog` | It is in [units of work](../docs/tuning.md#the-api) |
+| `tern_http_held_bytes` | It includes answers that wait to be printed |
+| `tern_chassis_switches` | By `state`: `registered`, `connected`, `served` or `lagging` |
+| `tern_chassis_bundles_total` | By `result`: `advanced`, `filled`, `resynced`, `repaired`, `overtaken` by another replica, or `refused` |
+| `tern_chassis_takeovers_total` | By the twin's `flaw`: `absent`, `behind` or `slow`. It is `none` when the first replica takes its shard back, or the twin is leaving |
+| `tern_chassis_feed_swaps_total` | A node took on or gave up shards, and the old and new `tables` of its other switches `agreed` or `differed`. A difference is a bug: the node logs it, and reads all its switches again |

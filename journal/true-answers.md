@@ -90,3 +90,28 @@ gives them none, so no product could pass it. Nor does it know `earlier_sources`
 It takes an event with no `ops` to speak for every tenant, in any feed. Its two alarms about that [were right](bugs/tenants-empty-event-says-too-much.md).
 
 With that judge, three runs passed on 0.5.0 (seeds 7301 to 7303).
+
+## The fine points of the status
+
+The OpenAPI document describes each field. It does not say these:
+
+- **`survives`** counts only healthy controllers. A chassis replica must also reach as many switches as its twin, and counts only with the logical controllers that it hears.
+  The input controllers that are left must hear each other.
+- **`since`** is known to an input controller that has started later only while its history has the change.
+- **`zones`** leaves drained controllers out.
+- **`waiting`** is the reason of each switch that a change may concern, while that is unconfirmed a second after it was saved. They are marked `unknown`.
+- **`former_datapaths`** are those of a switch whose `datapath_id` was changed. `tern forget` leaves its present datapath alone.
+
+## An input controller's own status
+
+`/status` also says whom the controller hears:
+
+| Field | Meaning |
+| --- | --- |
+| `in_touch` | the voters that it hears, if they are a majority of several |
+| `hears_chassis`, `last_heard_ms` | the chassis controllers that it hears; when it last heard each logical and chassis controller |
+| `attendance` | what it knows of each logical and chassis controller, for the other members |
+| `deaf` | it hears no up-to-date replica of some chassis shard, or was paused or had no majority within the last second |
+| `hears_ports` | it hears of every port that is up |
+| `wrong_tables` | it knows that some switch has lost rules |
+| `due` | the last group that it had a second ago, once it has served for that long |
