@@ -44,3 +44,4 @@ barrier between the election and the batch that starts the history. [restart-gat
 
 - A cluster that is founded anew counts from 1. It is another cluster, with another id.
 - Old copies of most disks start no new history by themselves. They are [noticed](bugs/old-disks-say-installed.md) by the layers below.
+- If the leader's clock is behind, the numbers still pass the last group that was kept, and any that the chassis controllers report. But they can be lower than those of a lost history.

@@ -119,3 +119,11 @@ The claim is that an entry with a receipt from before a rollback is never replac
 - A machine that resumes from an image serves its old state while it reaches no witness, after 1.5 s. If it reached none when the image was taken, it does so at once.
 - Old images of most present members, running beside the real ones, give receipts that count. They have saved changes that the real log lacks, so the stop is right.
 - A candidate of 0.5.0 holds no hearing, and a lower controller of 0.5.0 refuses the dial.
+
+## The switches as evidence
+
+The input controllers wait half a second for each witness, or 2 s after a start. After a reboot, one must answer. If the lower layers have all lost their folders, only the switches hold later groups.
+
+- It takes the word of two chassis controllers. One is enough if the cluster has no other, or in the ten minutes after all input controllers have rebooted.
+- A switch's evidence counts until the log has grown by 16 million groups, unless 0.4.0 or an earlier release wrote that switch last.
+- A lost change that touched no switch leaves none.
