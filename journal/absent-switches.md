@@ -54,3 +54,9 @@ CPU time for one change, in three runs of 1.5 million side by side on a busy mac
 | --- | --- | --- |
 | 0.5.0 | 23.8, 23.4, 21.8 µs | 26.6, 25.8, 24.0 µs |
 | level 7 | 22.5, 23.1, 19.7 µs | 24.6, 24.1, 22.0 µs |
+
+## How long a switch can stay away
+
+A switch has 32,232 seats, and there are 16 million keys for networks and routers. Both are given out in a ring, and come round no sooner than after half of it.
+An `ofport` waits only if its port was `by_number`. After a restore or a recovery every switch must confirm, since any may have become a gateway.
+With data from 0.4.0, any free outside address waits until each switch that lost an address or a migration under that release has confirmed it, or is forgotten.

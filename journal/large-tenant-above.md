@@ -67,3 +67,10 @@ They also wait while the apply thread deletes the tenant. Leaving its ports behi
 in a way that every replica repeats, and the event must still name each. That was not built.
 
 Refusing to move a subnet of 96,000 ports takes 0.4 s, since the count comes last.
+
+## How a change's rules are counted
+
+The limit bounds the controllers' work for one change. It is `rules_per_change` in an input controller's `/status`.
+Each rule added to a switch or removed counts 1, a third if all the tenant's switches have it, or 5 for a security group's.
+In a cluster of over 4,000 switches, that third shrinks in proportion, since more chassis controllers share the work.
+Each distinct rule counts 30 more, and the shared rules of a switch that the tenant leaves count nothing.
