@@ -81,3 +81,8 @@ Now, once 64 small groups in a row have taken over 8 ms, up to five may be in fl
   are the quickest.
 - Batching hardly changes the number of bundles: 1.6 to 1.8 million in every run at 2,000 a second.
   Bundles are most of the CPU, so no choice here moves p99 much.
+
+## The default rest
+
+Unless `min_group_interval_us` is set, there is no rest up to 400 changes a second, and 0.5 ms from 1,200, which a change to a tenant on 256 switches skips.
+It grows past 3,000 a second, and past six logical and chassis controllers.

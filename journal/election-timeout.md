@@ -43,3 +43,7 @@ second was kept. Killing the leader 20 times, which leaves every new leader with
 497 ms under the first version on a busy machine; that was not measured again.
 
 The cost: a leader that dies just after stalling is replaced later, by up to 2.4 s in the worst case.
+
+## How far it grows
+
+It grows up to four times `election_timeout_ms` after short stalls or across a network, and further on a starved machine.

@@ -74,3 +74,19 @@ One run each of `tern bench --zones 3 --logical 6 --chassis 9`. The checker pass
 - The count of chassis shards is that of the founding, so `tern resize` keeps the second tier for more, and so does a new rules version. The logical shards [double](doubling.md).
 - A chassis node that starts while it reaches no input controller goes by its file, and does not ask its peers for a map. That is safe, since the switch fences every writer.
 - A node that is heard but does no work, such as one cut off from the layer above, is not replaced.
+
+## The exact rules
+
+| When | What happens |
+| --- | --- |
+| No input controller has heard either replica of a shard for 1 s | Another node takes the shard |
+| Each replica of a shard has been silent, or stalled for 6 s | The same |
+| One replica has been silent for 30 s, or has not stayed up for 10 s in the last 40 s | Another node takes its place. That is in another zone than the twin, if one has a node with room |
+| A node has been stalled for 30 s, or for 5 s if it has lately been absent | Others load its shards, and then take its places. That counts as an absence |
+| A node is back for 10 s | It gets its share again. Each further absence doubles that wait, up to 21 minutes, until it has stayed for an hour |
+| One logical shard takes several times the work of the others | Its nodes give their other shards away |
+| There are over twice as many logical nodes as shards. Or there are more nodes than shards, and one shard takes 0.3 of a core to compile | The logical shards double |
+
+A node is *stalled* if it gets nothing from the layer above, or reaches nothing of the layer below, while another node of its layer does.
+A node of a release with other rules takes no shard.
+The logical layer begins with a shard for each node. The chassis layer begins, for each node, with as many shards as there are other nodes, up to six.

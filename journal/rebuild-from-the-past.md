@@ -48,3 +48,7 @@ In simulation, a chassis node reloaded in 12 of 12 stories without this, and in 
 | 120 | 75 | 2.9 s | 0 | 0.6 s from listening to loaded |
 
 Most of the time is the start of a JVM, which [healing](healing.md) on a running node would not pay. The cost of the checkpoints in calm was not measured.
+
+## How far back
+
+A logical replica keeps a quarter of `stream_history_kb` again, for snapshots of the past. A logical shard whose replicas both restart can go back at least 40% as far as that history.

@@ -21,3 +21,8 @@ A job that has outgrown its guess is broken off likewise, and comes back with a 
 **Result.** The same reboot on four shared cores: a change to all switches was installed after 23 s, and no controller stopped.
 
 **Limit.** A switch that is not yet known to be slow holds prompt memory for half a second. So a large table can wait that long for each shareful of slow ones ahead of it.
+
+## The settings
+
+`chassis_resyncs` allows at least one resync for each driver, and one that takes over half a second no longer counts.
+Slow switches have half of `chassis_resync_bytes`. Each half of each driver has room for one table of any size.
