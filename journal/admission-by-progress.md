@@ -53,6 +53,11 @@ Each row is one run on a fresh 32-core virtual machine, with G1 and the layers l
 | `--rate 20000 --duration 30s --warm-up 0s` | The checker passed. Slowest from the first sending 5.7 s, and from the schedule 39 s. 216,832 429s, and 65 changes not saved | 158 s |
 | `--scenario flood --rate 12000 --peak 72000 --hold 10s --duration 16s` | 26,201 saved a second, with no 429. Slowest accepted 1.6 s. Calm after 7 s, of which the generator's own backlog took five | 12 s |
 | `--scenario backlog --hold 6s --peak 20000 --duration 24s` | No 429, and all installed after 18.5 s. **The checker failed,** for 147 changes | 11 s |
+| on the final code: `--rate 20000 --duration 60s --warm-up 0s` | The checker passed, and all were saved. Slowest from the first sending 5.0 s, from the accepted one 2.6 s, and from the schedule 31 s. 212,517 429s, of which 114,000 came after the tenth second and none after the 35th. The slowest took 1.03 s | 54 s |
+| `--scenario overload --rate 30000 --duration 15s --warm-up 5s` | 27,641 saved a second, so hardly an overload. Slowest accepted 2.1 s. Refusals had a p99 of 0.74 s; with the warm-up, 1,062 took over a second, and up to 4.3 s | 7 s |
+| `--scenario kill --duration 15s` | No 429, and the checker passed. Slowest 163 ms | 14 s |
+| `--scenario backlog --hold 1s --duration 20s` | No 429, and all of the outage's installed after 8.3 s. **The checker failed,** for 75 changes | 10 s |
+| the same, with `--set chassis_resyncs=256` | No 429, and 9.7 s. **It failed for 2,** one of which took 10.1 s | 3 s |
 
 Those 147 are as many as were sent with `wait=installed` during the start, and such answers took 8 to 12 s. A table [confirms nothing until it is read](write-first.md), so that is the likely cause. The oldest unwritten work was under 3 s old.
 
@@ -132,5 +137,6 @@ Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoad
 ## What is left
 
 - A step of a second or more under a usual load cannot be told from a stall until it comes, so some of its refusals are late.
+- On 32 cores, `OverloadTest` broke the 10 s once with the chassis layer slowed. That cold layer writes some hundreds a second, and a trace showed 5,400 let in at the onset: 3,200 before the limit fell, and 2,200 that were in the log by then.
 - What has stayed for over 0.7 s when a layer slows down is refused late.
 - When only HTTP is short of cores, nothing is refused before 4.1 s. The connections bound that wait.
