@@ -4,7 +4,7 @@
 
 Three input controllers alone should save twice the changes a second of 0.7.0, and at best 100,000. Each applies every change on one thread, which fills first.
 
-**That was missed: they save about 1.35 times as many.** One thread does not get there with these rules, and [lanes](#lanes) were not finished.
+**That was missed: they save about 1.4 times as many.** One thread does not get there with these rules, and [lanes](#lanes) were not finished.
 
 ## Measuring
 
@@ -39,8 +39,17 @@ These are µs for each change, of all three controllers together, at the limit. 
 
 The two took turns on an idle 32-core virtual machine, which waited a second at most for its host, for 8 s after 17 s of warming up. "Now" is the work below with G1 and a fixed heap, so a part of the gain is [the collector's](heaps.md).
 
+With the default heap and the new admission, at `ad54a55b`, they took turns again on 12 cores of a shared machine, client included (`--logical 1 --chassis 1 --warm-up 15s --duration 8s`). Nothing was turned away.
+
+| | Changes a second | µs of CPU for each | Of that, applying |
+| --- | --- | --- | --- |
+| 0.7.0 | 33,700; 36,300; 36,400 | 222; 210; 210 | 79; 75; 77 |
+| Now | 51,200; 50,800; 49,700 | 143; 150; 146 | 48; 49; 49 |
+
+The apply thread was 83 to 85% busy there, against 0.7.0's 90 to 96%, so more cores may give a little more. The scenario's main class raises no thread's priority, in either release.
+
 At 2,000 a second a change costs eight times as much, since entries hold two changes and every thread wakes to cold caches. Before this work, on four cores and under a profiler, applying took 307 µs, the Raft loop 286, the log's two syncs 276 and HTTP 193.
-Only the first was worked on. Resting longer between entries [costs latency](cheap-groups.md), and one sync in place of two [assumes something of the file system](rate.md#tried-and-left).
+Only the first was worked on, and that rate was not timed again. Resting longer between entries [costs latency](cheap-groups.md), and one sync in place of two [assumes something of the file system](rate.md#tried-and-left).
 
 ## Each change alone
 
