@@ -39,7 +39,21 @@ Only the chosen options were built.
 
 | Run | Result |
 | --- | --- |
-| `BadReleaseTest`: three real switches, rules that drop what guests send | Only the first wave's guest was cut off. It answered again 0.25 s after `back`. Under a steady ping the wave went back by itself, 7.3 s after `next` |
+| `BadReleaseTest`: three real switches, rules that drop what guests send | Only the first wave's guest was cut off. In five runs it answered again 0.22 to 0.25 s after `back`. Under a steady ping the wave went back by itself, 6.4 to 8.2 s after `next` |
 | `tools/upgrade-test` from 0.7.0, 20 switches | Two waves. The upgrade took 50 s, and the checker passed |
 | From 0.7.0, 30 switches in three zones | Four waves, 31 s from the first switch to the last |
 | `RandomFaultsTest`, forward and back at random, 600 seeds | Passed |
+
+`tern bench --scenario rollout` ran twice at full size, on 32 cores of its own. Three controllers died as each of its seven steps began. The checker passed both times.
+
+| Run | Install p50 | p99 | Worst | 1,334 switches back in | Slowest wave |
+| --- | --- | --- | --- | --- | --- |
+| The host was busy | 36 ms | 298 ms | 634 ms | 3.0 s | 7.0 s |
+| It was not | 19 ms | 163 ms | 406 ms | 2.1 s | 3.6 s |
+
+## What is left
+
+- Those install times keep the bound of 10 s, but are far above a calm cluster's. Two tiers ran, and some controllers were always starting cold.
+  No run has had a rollout without kills, so what sharing the switches costs by itself is not known.
+- The rules for tests differ from the release's by one rule. A real release rewrites more of each table.
+- A busy switch may first get an empty bundle that claims it, as in any takeover. Its rules still change in one.
