@@ -10,7 +10,7 @@ from api import NO_ANSWER, NOT_SENT, TRY_AGAIN, UNKNOWN, queue_full
 from judge_timing import BOUND
 from record import SECOND
 
-# docs/storage.md: a member refuses once it has had no leader for 4 s, and no request waits over 8 s.
+# journal/inside-the-layers.md: a member refuses once it has had no leader for 4 s, and no request waits over 8 s.
 REFUSES_AFTER = 5 * SECOND
 LONGEST_WAIT = 9 * SECOND
 

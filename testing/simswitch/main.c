@@ -1,5 +1,5 @@
 /* A stand-in for Open vSwitch in tests: a rule table behind OpenFlow 1.5, and a log of every change
- * to it. It forwards no packets. docs/switches.md is its manual. */
+ * to it. It forwards no packets. journal/simulated-switch.md describes it. */
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>

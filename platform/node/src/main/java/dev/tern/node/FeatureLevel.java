@@ -15,16 +15,16 @@ public final class FeatureLevel {
   /** Release 0.3.0. A restore or a forced recovery skips group numbers and revisions. */
   public static final int HISTORY = 4;
 
-  /** Release 0.4.0. The changelog lists what it adds, and what it judges differently. */
+  /** Release 0.4.0. journal/release-notes.md lists what it adds, or judges differently. */
   public static final int GUESTS = 5;
 
-  /** Release 0.5.0. The changelog lists what it judges or stores differently. */
+  /** Release 0.5.0. journal/release-notes.md lists what it adds, or judges differently. */
   public static final int MENDED = 6;
 
-  /** Release 0.6.0. The changelog lists what it adds, and what it judges differently. */
+  /** Release 0.6.0. journal/release-notes.md lists what it adds, or judges differently. */
   public static final int REGION = 7;
 
-  /** Release 0.7.0. The changelog lists what it judges or stores differently. */
+  /** Release 0.7.0. journal/release-notes.md lists what it adds, or judges differently. */
   public static final int SOUND = 8;
 
   /** Release 0.8.0. The changelog lists what it adds, and what it judges or stores differently. */

@@ -46,6 +46,13 @@ class BenchTest {
   }
 
   @Test
+  void aCalmRunOverTlsKeepsTheBound() {
+    JsonNode report = bench("--duration=2s", "--tls", "--logical=2", "--chassis=2");
+
+    assertThat(report.at("/check/install/count").asLong()).isPositive();
+  }
+
+  @Test
   void restartingEveryControllerOverTlsRewritesNoRule() {
     JsonNode report =
         bench(
