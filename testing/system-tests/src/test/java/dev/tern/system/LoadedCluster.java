@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -36,9 +35,6 @@ final class LoadedCluster implements AutoCloseable {
   final CheckOptions check = new CheckOptions();
   final TestCluster cluster;
   LoadSummary summary;
-
-  /** How many of the load's changes have been acknowledged so far. */
-  LongSupplier saved = () -> 0;
 
   /** {@code options} are those of {@code tern up}. */
   LoadedCluster(Path dir, String... options) {
@@ -65,7 +61,6 @@ final class LoadedCluster implements AutoCloseable {
     Path record = cluster.local().dir().resolve("record");
     Consumer<String> progress = System.out::println;
     try (var generator = new Load(cluster.local().access(), load, record, progress)) {
-      saved = generator::saved;
       generator.populate();
       var running =
           CompletableFuture.supplyAsync(
