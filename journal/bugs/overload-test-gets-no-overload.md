@@ -11,9 +11,9 @@ Status: fixed
 | Way | Result |
 | --- | --- |
 | Twice the rate | Refusals had a p99 of 4 s, perhaps from [the onset](slowdown-onset-is-refused-late.md). The generator's speed bounds it |
-| A second run with each slowed node on one core | Used at first. It had a p99 of 820 and 839 ms, but is another fixed factor |
+| **A second run with each slowed node on one core** | In use. It had a p99 of 820 and 839 ms, but is another fixed factor |
 | A narrow line to the layer | Not tried. It delays heartbeats too, which is another fault |
-| **Slow the layer until it is seen to fall behind** | In use since [the new admission](../admission-by-progress.md). The rest of this page is about it |
+| Slow the layer until it is seen to fall behind | Reverted twice, and kept as `experiments/admission/exact-throttle.patch`. The rest of this page is about it |
 
 **The design.** The layer still begins by running 10 ms in every 100. Every 4 s the test counts the changes that were installed. If they are half of the load or more, it halves the layer's time, and the 12 s start again.
 The first form judged each second, and slowed by up to three. A slowed layer installs in steps, so that form overshot, to a tenth of the load. At 2,000 a second it failed both cases, one of them by the checker.
@@ -47,6 +47,9 @@ Where it installs under half, the fault was meant to be the old one. The second 
 
 So the guess that both are one fault was wrong: under `slow` the cluster saves two to three times as much. `slow` starts a shell in each round, while the layer is awake, which probably gives it far more than a tenth of the time. That was not measured.
 Under an exact tenth, the cold chassis layer installed 2 to 7% of the load in the first 8 s. That is [the open bug of a sudden slowdown](sudden-slowdown-passes-the-bound.md), which the released test never reached.
+
+**Why it was reverted again.** [The new admission](../admission-by-progress.md) took it up after passes on 16 busy cores. In the next full run its `chassis:all` had 5,554 changes past 10 s, and one more run passed narrowly.
+The cold layer installed 0 to 10% of the load for 8 s, so that bug is still open, and the patch is its test with real processes.
 
 **Other tests.** Those that expect a 429 or slow a node were searched for the same assumption, and none was changed.
 The audit's `overload` checks each 429 that comes, and needs none: `write_over_limit` gets its own by holding requests open. `ObservationTest` pauses the layer. `BenchTest`'s stutter is one of fixed times.
