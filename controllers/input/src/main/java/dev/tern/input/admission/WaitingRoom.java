@@ -27,6 +27,7 @@ final class WaitingRoom {
 
   /**
    * @param crowded whether there was no room
+   * @param swamped whether a flood has filled the layers below, and they are late
    * @param seen how many of the {@link #arrivals} the lengths include
    * @param refused for want of room, as far as that is remembered
    * @param returning those of the last second, which will soon be back
@@ -35,6 +36,7 @@ final class WaitingRoom {
   private record Figures(
       long nanos,
       boolean crowded,
+      boolean swamped,
       long seen,
       Lines.Lengths lines,
       QueueSpeed.Outlook outlook,
@@ -88,6 +90,7 @@ final class WaitingRoom {
         new Figures(
             now,
             false,
+            false,
             0,
             empty,
             speed.update(null, false, false, now),
@@ -112,6 +115,7 @@ final class WaitingRoom {
         new Figures(
             now,
             full != null,
+            flooded && full != null && backlog.ageNanos(now) > Deadlines.FIRST_VERDICT,
             lines.arrivals(),
             lengths,
             speed.update(full, lines.anyStays(), flooded, now),
@@ -161,7 +165,8 @@ final class WaitingRoom {
     TenantQueue payer = waiter.payer;
     String tenant = waiter.ask.tenant();
     boolean mayRefuse = !waiter.ask.afterOutage();
-    if (mayRefuse && !fits(waiter, payer, last)) {
+    // Swamped layers may stop at any moment, and whatever stayed would then be refused late.
+    if (mayRefuse && ((last.swamped && left <= 0) || !fits(waiter, payer, last))) {
       refusedForRoom.add(last.crowded ? 1 : 0);
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
     } else if (mayRefuse
