@@ -132,7 +132,6 @@ Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoad
 | `theTimesAddUpToThePromise` | Four sums were of constants that are gone or moved. Two replace them |
 | `oneQuickSecondInAFlood…` | It passes 2,000 refusals instead of the flag, and adds the last 4,000 changes one by one. The assertion is the same |
 | `soItIsWhenTheInputControllersHardlyRun` | It passes now. `soItIsWhenTheyRunEvenLess` keeps that bug, at 25 changes a second |
-| `OverloadTest` | It [slows the layer exactly](bugs/overload-test-gets-no-overload.md), until that falls behind |
 
 ## What is left
 

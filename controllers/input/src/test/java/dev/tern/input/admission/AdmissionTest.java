@@ -423,6 +423,19 @@ class AdmissionTest {
     assertThat(worst(after)).isLessThan(SECOND / 20);
   }
 
+  /** The load is only a little over the capacity, so its queue would get through in time. */
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 6000, 7000})
+  void aFloodIsRefusedQuicklyThoughItsLateLayersStop(int stopsAtMs) {
+    cluster.changesWrittenASecond = 12_000;
+    List<Sent> load = new ArrayList<>(sendUnevenly(16_000, stopsAtMs));
+    cluster.changesWrittenASecond = 0;
+    load.addAll(sendUnevenly(16_000, 4500));
+    cluster.changesWrittenASecond = 12_000;
+    cluster.run(5000);
+    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+  }
+
   @Test
   void aHeavyLoadKeepsTheBoundWhenTheLayersSlowDownTwentyfold() {
     var _ = sendUnevenly(20_000, 3000);
