@@ -27,7 +27,8 @@ final class WaitingRoom {
 
   /**
    * @param crowded whether there was no room
-   * @param swamped whether a flood has filled the layers below, and they are late
+   * @param flooded whether far more than the usual load is asked
+   * @param late whether the layers below are
    * @param seen how many of the {@link #arrivals} the lengths include
    * @param refused for want of room, as far as that is remembered
    * @param returning those of the last second, which will soon be back
@@ -36,7 +37,8 @@ final class WaitingRoom {
   private record Figures(
       long nanos,
       boolean crowded,
-      boolean swamped,
+      boolean flooded,
+      boolean late,
       long seen,
       Lines.Lengths lines,
       QueueSpeed.Outlook outlook,
@@ -91,6 +93,7 @@ final class WaitingRoom {
             now,
             false,
             false,
+            false,
             0,
             empty,
             speed.update(null, false, false, now),
@@ -115,7 +118,8 @@ final class WaitingRoom {
         new Figures(
             now,
             full != null,
-            flooded && full != null && backlog.ageNanos(now) > Deadlines.FIRST_VERDICT,
+            flooded,
+            backlog.ageNanos(now) > Deadlines.FIRST_VERDICT,
             lines.arrivals(),
             lengths,
             speed.update(full, lines.anyStays(), flooded, now),
@@ -165,8 +169,10 @@ final class WaitingRoom {
     TenantQueue payer = waiter.payer;
     String tenant = waiter.ask.tenant();
     boolean mayRefuse = !waiter.ask.afterOutage();
-    // Swamped layers may stop at any moment, and whatever stayed would then be refused late.
-    if (mayRefuse && ((last.swamped && left <= 0) || !fits(waiter, payer, last))) {
+    // In a flood, what is late may stay so, and a change that waited for it would be refused late.
+    boolean swamped =
+        last.flooded && (last.late || (payer != null && payer.operator && bulk.restrains(tenant)));
+    if (mayRefuse && ((swamped && left <= 0) || !fits(waiter, payer, last))) {
       refusedForRoom.add(last.crowded ? 1 : 0);
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
     } else if (mayRefuse

@@ -647,6 +647,19 @@ class AdmissionTest {
     assertThat(burst).allMatch(Sent::installed);
   }
 
+  /** The busy tenant's line is short when its first changes are judged. */
+  @Test
+  void inAFloodNoChangeWaitsLongForTheBulkLane() {
+    var _ = sendUnevenly(20_000, 2000);
+    cluster.bulkMs = 6000;
+    cluster.send(1, new Job("/busy", false, 50, IntStream.range(100, 200).toArray(), 0, true));
+    var _ = sendUnevenly(20_000, 1000);
+    List<Sent> burst =
+        IntStream.range(0, 100).mapToObj(_ -> cluster.send(0, Job.small("/busy", 0))).toList();
+    var _ = sendUnevenly(20_000, 5000);
+    assertThat(worst(burst.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+  }
+
   /** A cold cluster has come to speed, and its clients have a backlog and 15,000 connections. */
   @Test
   void refusalsEndOnceAllThatWaitsGetsThroughInTime() {
