@@ -216,6 +216,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [floating-ip-without-an-interface](floating-ip-without-an-interface.md): A floating IP was `ACTIVE`, or accepted, though no interface led to its port
 - [floating-ips-not-counted](floating-ips-not-counted.md): Floating IPs' rules were never counted against their gateway
 - [flood-behind-the-bulk-lane-is-refused-late](flood-behind-the-bulk-lane-is-refused-late.md): In an overload, a controller that had room took 4.5 s to refuse
+- [flood-near-capacity-is-refused-late](flood-near-capacity-is-refused-late.md): A flood near the capacity had over 1% of its refusals come late
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
 - [flow-outlives-its-floating-ip](flow-outlives-its-floating-ip.md): A guest with no egress rule went on through its router's address when its floating IP was deleted
 - [flows-of-a-pair-pass-to-its-heir](flows-of-a-pair-pass-to-its-heir.md): Flows from an address pair passed to a port's next instance
@@ -238,6 +239,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [full-connection-table-stays-full](full-connection-table-stays-full.md): A guest that filled the connection table shut other tenants out for days
 - [full-disk-export-succeeds](full-disk-export-succeeds.md): Half an export, or a rotation that lost its new token, exited with 0
 - [full-disk-names-no-folder](full-disk-names-no-folder.md): A member that a full disk stops does not always name its folder
+- [full-disk-stops-an-input-controller](full-disk-stops-an-input-controller.md): An input controller exited on a full disk, and could not start again
 - [full-log-pipe-blocks-exit](full-log-pipe-blocks-exit.md): A controller that runs out of memory does not exit while nobody reads its output
 - [full-tenant-cannot-delete-by-file](full-tenant-cannot-delete-by-file.md): A tenant whose kept answers were full could not delete by file
 - [full-zone-leaves-shards-single](full-zone-leaves-shards-single.md): Shards stay single when one zone has one node left
@@ -525,6 +527,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [removed-node-is-still-heard](removed-node-is-still-heard.md): Controllers take a removed node's certificate
 - [removed-nodes-take-the-cluster-back](removed-nodes-take-the-cluster-back.md): Removed nodes took the cluster back
 - [renewed-switch-still-called-expired](renewed-switch-still-called-expired.md): A switch whose certificate was renewed in time was called expired
+- [renewing-expired-certificates-stops-installs](renewing-expired-certificates-stops-installs.md): Renewing expired certificates by restarts stopped installs for 45 s
 - [repair-misses-operators-tenant](repair-misses-operators-tenant.md): `diff` and `repair` overlooked a tenant that an operator had made
 - [repeat-beside-an-edit-says-installed](repeat-beside-an-edit-says-installed.md): A repeated `apply --wait` succeeded too early if it also undid someone else's edit
 - [repeat-says-not-applied](repeat-says-not-applied.md): The repeat after exit 4 said that a saved change was not applied

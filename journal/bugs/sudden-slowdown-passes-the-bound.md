@@ -12,7 +12,7 @@ With real processes, a fresh cluster at 20,000 a second [broke the bound in thre
 **Fix.** None can cover every slowdown. Layers that hold t seconds of saved work need k times t once they are k times slower, and t cannot be 0. A drop to a quarter used to be enough: see [overload-with-three-kills](overload-with-three-kills.md). Until an overload has begun the layers may hold 2.5 s, so there a drop to a third can still do it.
 
 **Partial fix.** [A heavy load](../admission-by-progress.md) may now put only 1.2 s below, by the speed since the oldest work was saved. In the model, 20,000 a second that slow to 1,000 take under 6 s, where they took 14.
-With real processes, `OverloadTest` now holds either layer to a tenth of the time. [A cold chassis layer can still pass 10 s there](../admission-by-progress.md#what-is-left).
+With real processes, `experiments/admission/exact-throttle.patch` holds either layer to a tenth of the time. [A cold chassis layer can still pass 10 s there](../admission-by-progress.md#what-is-left).
 
 **Why it stays open.** A flood that stands fills those 1.2 s, and no hardware installs saved work in time once it runs at a twentieth of its speed.
 
