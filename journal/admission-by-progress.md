@@ -139,3 +139,12 @@ Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoad
 - On 32 cores, `OverloadTest` with [the exact throttle](bugs/overload-test-gets-no-overload.md) broke the 10 s once with the chassis layer slowed. That cold layer writes some hundreds a second, and a trace showed 5,400 let in at the onset: 3,200 before the limit fell, and 2,200 that were in the log by then.
 - What has stayed for over 0.7 s when a layer slows down is refused late. [Under a heavy load, little stays](bugs/flood-near-capacity-is-refused-late.md).
 - When only HTTP is short of cores, nothing is refused before 4.1 s. The connections bound that wait.
+
+## Budgets, in 0.8.0
+
+Every input controller applies every change. So each knows what every tenant has cost, how fast the layers below drain, and how many rules each switch owes.
+
+The state machine counts large changes against a **budget**, which one input controller keeps logging. While it lasts, a change of any size goes through. Otherwise the change is **deferred**: nothing is
+applied, and a later budget gives it a turn, at which the controller that has its client sends it again. Budgets also carry the progress below, for a controller that hears none itself.
+
+Copies of a shared rule do not count towards the 2,048 rules that make a tenant wait for late large parts. A wide tenant's bursts wait before the log, where others can pass.

@@ -69,3 +69,13 @@ both replicas, the leader or the input majority at each step of a move.
 - One of 480 seeds found that [keys could be freed too early](bugs/settling-misses-a-switch-that-changed-shards.md) while a shard is away.
 - A new replica starts only while no part is held, since its backlog expects updates in order of group. Without that check 40 seeds still pass, so `tools/mutants` has no entry for it.
 - `BusyTwinsTest`'s story of jitter failed once after a change that only reordered events. Five of its 600 seeds fail without feeds too: a twin takes over once in vain. That is [mended](gentle-moves.md#twins-under-jitter).
+
+## Feeds and moves, in 0.8.0
+
+A logical layer that begins with n nodes has n shards. A chassis node takes one stream from each logical shard for all its own shards, and names them in its request. That set is its **feed**.
+A logical controller compiles without knowing any feed, and picks out each one's records as it sends them.
+
+Every lower node keeps a link to each input controller, by which it gets the map and shows that it lives. The leader's planner makes the map. No record's bytes depend on it, so a node with an old one can at worst race for a switch.
+
+A chassis node that gains a shard loads a second feed while the first goes on serving. When both stand at one group, it compares each switch's digest and changes over. A replica that is leaving first hands its switches to its twin.
+When the logical shards double, each chassis node changes feeds in the same way, and a former replica serves until its last receiver has left.

@@ -22,3 +22,13 @@ A change that changed nothing may repeat any earlier one, so its span starts at 
 If the log takes nothing for 5 s, the member answers as one that cannot tell.
 
 Below feature level 7 nothing is logged, since a member of 0.5.0 could not read it.
+
+## Whose word counts, in 0.8.0
+
+An input controller hears every 20 ms of the confirmations that nobody waits for. A replica counts once the log has reached the group at which it was first heard, by the same chain of hashes.
+For the status, an input controller keeps the last word of each replica that has gone, also on disk, until every switch has passed it.
+
+For a switch's present state, a replica that lacks what was saved a second ago has no say while a current one attends to that switch. A standby repeats what its twin has found.
+A table that was found wrong stays wrong until a replica has found it right. The verdict on a switch comes from the replicas of every tier.
+
+The other members do the leader's duties while it is not ready, misses chassis controllers that they hear, or is silent while a majority answers. A member acts only once it has been in touch for a second.

@@ -81,3 +81,10 @@ The controllers' 19 cores are now busy from the first second to the last, so the
 | Storing a snapshot as it arrives | It could save 0.5 s. But records would reach the store before their marker has proved them. Only the switches' addresses are used early, to dial |
 | Tenants with waiting changes first | A switch's version covers all its tenants, so it cannot move before they are all known |
 | A chassis node's local copy of its feed | A prototype loaded in 2.9 s against 5.8, and the first install stayed at 7.0 s. Chassis nodes now load as the last input controller becomes ready, so a copy would again wait for that. It adds stored state, and helps no heir |
+
+## A start, in 0.8.0
+
+Input controllers that restart together offer their snapshots before they have a leader. The layers below load those, and then follow the replay. Both layers also listen to any input controller that joins later.
+If no sender can continue from a replica's snapshot, it takes the next from the sender that has come furthest.
+
+A chassis node whose switches have no driver loads the group at which they stand, and dials them meanwhile. A logical replica builds that snapshot once for all feeds, on several threads.

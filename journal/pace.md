@@ -68,3 +68,8 @@ A change takes 37 µs there, and 13 when the thread runs alone. Not tried: [look
 - Snapshots, new log files and the collector were suspected of the 270 ms. None showed in the trace.
 - The cost of a read after every entry had been measured, and thought of as the worst case. With some hundred changes between two reads, few
   touch a table that is already copied, so it is close to the usual one.
+
+## Gathering, in 0.8.0
+
+Under load the leader gathers changes for a moment, unless one is for a tenant on many switches. A long change is deflated, and goes to the leader on a link of its own.
+A leader whose line alone is too narrow for a long entry is deposed. A slow, distant or stuck one hands over. Frozen views share the one copy of the state.

@@ -63,3 +63,8 @@ One counter for the whole cluster would have been smaller, but a busy leader wou
 - A chassis replica said "no seat is taken" of a table that it had not read yet, or that held another release's rules. So an upgrade,
   or a restart of both replicas, took ports down and up again. Now it says so only of a table that is known to be wrong. A newly heard
   replica gets 10 s to look, and a release that is being replaced does not count as the driver.
+
+## From the interface to the log, in 0.8.0
+
+Rules never name an interface's number, since which device has which label is a local fact. Chassis controllers read the agent's map, and strike out an entry whose device has gone.
+They report which ports have an interface, and any input controller that hears them records the changes in the log.

@@ -127,3 +127,11 @@ The input controllers wait half a second for each witness, or 2 s after a start.
 - It takes the word of two chassis controllers. One is enough if the cluster has no other, or in the ten minutes after all input controllers have rebooted.
 - A switch's evidence counts until the log has grown by 16 million groups, unless 0.4.0 or an earlier release wrote that switch last.
 - A lost change that touched no switch leaves none.
+
+## The gate and the receipts together, in 0.8.0
+
+- A member that has passed the restart gate votes only for a log that reaches as far as it may have promised.
+- Passing gives the process a new *life*, a number that its peers save. They refuse earlier lives of that name.
+- A member asks for receipts before it uses a new link to a peer. One that has rebooted does not lead until it has had an answer.
+- For 10 s after a new link, a member helps to elect no log that is behind that peer's.
+- A machine that was rolled back can use a term and an index twice. So each entry ends with a chained hash, which a follower compares too.

@@ -48,3 +48,10 @@ no time and all their senders belong to one cluster. `ChoosingSendersTest` has b
   it away, so one started from another cluster's folder kept any receiver that had loaded from it.
   The receiver now reloads when more senders name another cluster than accept. Serving nothing until
   the restart gate opens would also work, but then no logical controller could load without a majority.
+
+## Senders and markers, in 0.8.0
+
+One replica sends each group at once: the leader, or a shard's first replica. The others send every 10 or 20 ms, and a second replica becomes prompt as soon as the first is late.
+
+A chassis replica waits for every logical shard with a part in the group. A marker names each logical shard's last group with records. So a shard with nothing to do owes no marker, and holds up no change.
+A large part is announced at once, before it follows on its own connection.

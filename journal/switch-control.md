@@ -88,3 +88,12 @@ Over `ssl:`, every new connection to a switch that had been reached before faile
 hands out two session tickets, and answers a handshake that brings one back with `internal_error`
 ("session id context uninitialized"). The JDK and BoringSSL both offer them. No test saw it, since the
 third dial succeeds. A switch is now dialed without the address under which its tickets would be kept.
+
+## Load, edits and large tables, in 0.8.0
+
+Few bundles are out at once, but those of a switch that is far slower than the rest hardly count. Under heavy load a switch rests up to 40 ms between bundles. The fill of an empty switch swaps its reservation for the version.
+
+The driving replica has the switch report every edit. A repair is read back, and a table that still differs is emptied and written anew in one bundle.
+
+A large tenant's rules are encoded once, and every switch is sent those bytes. Rules for addresses and locations have their tenant's key and a hash in the cookie.
+So three deletions take a large tenant off a switch, and a large table is checked in portions, with bundles in between. A table is compared as it arrives, and only what differs is kept.

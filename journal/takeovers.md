@@ -96,3 +96,10 @@ The calm run had two takeovers for slowness. On a crowded machine a node that of
 
 - That cheap takeovers would end the loop. They doubled the wasted bundles, because nothing slowed the trading any more.
 - That a ratio of two with a margin is hysteresis enough. Moving a shard changes both sides by more than that.
+
+## Reports and reads, in 0.8.0
+
+Twins report to each other every 10 ms, and every 50 ms while no changes come.
+
+After a takeover, tables are read a few at a time, and faster the longer that takes. A replica that has just started begins with those that it has written to.
+Tables that only a wide change waits for go after those that narrow ones do.

@@ -57,3 +57,8 @@ Only the chosen options were built.
   No run has had a rollout without kills, so what sharing the switches costs by itself is not known.
 - The rules for tests differ from the release's by one rule. A real release rewrites more of each table.
 - A busy switch may first get an empty bundle that claims it, as in any takeover. Its rules still change in one.
+
+## The order, in 0.8.0
+
+The version rule also names the rules version, so a second tier takes a switch, or gives it back, by the usual swap. The log holds a **rollout**, which says which release each switch is to have.
+Like the map, it is advice: a tier serves every switch that holds its rules, and takes another only while an input controller with a majority repeats that order. Input controllers join the two tiers' confirmations switch by switch.
