@@ -5,6 +5,7 @@ failed. Figures are those of the time; [performance.md](../docs/performance.md) 
 Options that were built and lost are in [experiments/](../experiments).
 
 [bugs/](bugs/README.md) has a file for each bug, and [open-faults](open-faults.md) lists what is known to be wrong. Older entries use old names of classes, which [plain-names](plain-names.md) maps.
+| [newcomer-check](newcomer-check.md) | Where a first reader stumbled, and what was mended |
 
 ## Where the time goes
 
@@ -221,6 +222,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | --- | --- |
 | [rooms](rooms.md) | Packages by job, duties and one view of health; matches of 128 bits, one address type, and the map of registers |
 | [plain-names](plain-names.md) | Classes named for their jobs, with each old name; the client and the launcher in `platform/` |
+| [newcomer-check](newcomer-check.md) | Where a first reader stumbled, and what was mended |
 | [build-then-start](build-then-start.md) | An input controller starts in four stages; one type for a peer's status |
 | [inside-the-layers](inside-the-layers.md) | The mechanisms for a maintainer, as of 0.3.0 |
 
