@@ -5,7 +5,6 @@ failed. Figures are those of the time; [performance.md](../docs/performance.md) 
 Options that were built and lost are in [experiments/](../experiments).
 
 [bugs/](bugs/README.md) has a file for each bug, and [open-faults](open-faults.md) lists what is known to be wrong. Older entries use old names of classes, which [plain-names](plain-names.md) maps.
-| [newcomer-check](newcomer-check.md) | Where a first reader stumbled, and what was mended |
 
 ## Where the time goes
 
