@@ -75,5 +75,6 @@ Every full run of `.ci/run` since this design, on 32 cores.
 | `120c42bc`, with builds beside it at a low priority | 26 | 3,751, 3, 57 | `BadReleaseTest` | [Two tiers passed a switch to and fro](waves.md) while one had yet to hear of the wave |
 | | | | `ReferencePageTest` | A row of the pipeline's page had been edited by hand |
 | | | | `OverloadTest` | The exact throttle [met the same open bug](bugs/overload-test-gets-no-overload.md), and was reverted. Repeats of the released form then [showed another](bugs/flood-near-capacity-is-refused-late.md) |
+| `545e38ea`, with builds beside it at a low priority | 26 | 3,773, 0, 57 | none | |
 
 Outside those runs, `UnreadOutputTest` failed once on starved cores, with empty output. By reading, the JDK may drain the pipe when the process exits, before the test has read it. That is not shown, and not mended.
