@@ -76,6 +76,27 @@ Seconds from the start until half, 90% and the last were done:
 - **A restart mostly waits.** The layers load one after another, and no machine of a layer is late. The last change is saved 5 s after the chassis layer has loaded, while the apply thread runs a fifth of the time and compilers take 4 cores.
   A switch has its bundle 0.2 to 0.4 ms after it is sent. So load the layers side by side, and [change admission](admission-by-progress.md).
 
+## At `545e38ea`, beside 0.7.0
+
+This is after G1, the new admission, the cheaper receipts and the loading side by side. The table above has not been made again.
+The two ran `tern bench --duration 15s` in turn, with seeds 41 to 43, on the same idle machine. Its CPUs waited 10 to 28 s for the host in each run, and the checker always passed.
+
+| Calm | 0.7.0 | Now | Of the medians |
+| --- | --- | --- | --- |
+| Controllers' cores | 11.6, 11.6, 11.2 | 9.6, 9.6, 8.8 | 0.83 |
+| Install p50, ms | 4.8, 4.5, 4.1 | 3.2, 3.4, 2.8 | 0.72 |
+| Install p99, ms | 19.3, 14.6, 14.2 | 13.6, 14.3, 10.3 | 0.93 |
+| Acknowledgement p99, ms | 10.9, 10.7, 9.8 | 12.4, 13.2, 11.9 | 1.17 |
+| From the install until the client hears, p50 ms | 6.1, 5.9, 5.5 | 3.3, 3.5, 3.0 | 0.56 |
+| Memory, GB | 6.0, 6.4, 6.4 | 4.9, 4.9, 4.9 | 0.77 |
+| Rules, millions | 5.9 | 4.9 | 0.83 |
+
+The median has room now, so a longer rest between groups may buy cores. That has not been tried.
+In one profile from before this work, the drivers took 3.7 of 10.7 cores, three fifths of it in the kernel, and their Java was flat.
+
+`--scenario backlog --hold 1s --duration 20s --warm-up 5s` passed the checker with no 429, once: the first install came after 4.9 s, and the last after 6.8.
+With `--set chassis_resyncs=256` it passed too, but took 5.8 and 8.9 s.
+
 ## On a crowded host
 
 The same cases ran three times each at `c5756864`, on a fresh 32-core virtual machine whose CPUs waited 112 to 817 s for the host in each run. They mostly time that host, and show the same order of causes.
