@@ -80,6 +80,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [room-to-revoke](room-to-revoke.md) | Revoking when there is no room for the answer |
 | [clearing-fields](clearing-fields.md) | A list of fields to clear, since generated clients cannot be trusted with null |
 | [what-the-user-wrote](what-the-user-wrote.md) | Blanks in files, puts that keep the switch, running guests, labels, and generated clients |
+| [revert](revert.md) | Reading the past, and putting a tenant back |
 | [audit-trail](audit-trail.md) | Who changed what; a token that a retry gets again; second events |
 | [true-answers](true-answers.md) | The status in an outage, pending switches, fresh rules, and the event feed in a rolling restart |
 

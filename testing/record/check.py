@@ -54,6 +54,8 @@ def corruptions(lines, logs):
                 l["answer"].update(items=l["answer"]["items"][:-1], gaps=[]) for l in lines if l["what"] == "audit"
             ],
         ),
+        ("the past is the", lambda: nth("past", lambda l: l["answer"]["items"])["answer"]["items"].pop()),
+        ("a revert leaves", lambda: [l.update(at="4") for l in lines if l["what"] == "revert"]),
         ("each member ends", lambda: nth("final", lambda l: l["answer"]["items"])["answer"]["items"].pop()),
         ("a table is that", lambda: bundle().update(add=[])),
         ("a switch only goes", lambda: bundle().update(to=1)),

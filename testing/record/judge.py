@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 
 from model import ANY, OWNED, UNKNOWN, Refused, address, apply, body, differences, home, key_of, sources, violations
 from own_changes import judge_own_changes
+from past import judge_past
 from rollout import judge_rollout
 
 
@@ -31,6 +32,7 @@ class Judge:
             step()
         judge_own_changes(self)
         judge_rollout(self)
+        judge_past(self)
         return self
 
     def order(self):
@@ -60,6 +62,8 @@ class Judge:
                 or "idempotency_key" not in change
                 and re.fullmatch(r"keyless-(\d+)", change["ops"][0].get("description") or "")
             )
+            if re.fullmatch(r"r\d+", change.get("idempotency_key", "")):  # Tern works a revert's operations out.
+                continue
             if not mark:
                 self.check(
                     "each change is somebody's",
@@ -135,7 +139,7 @@ class Judge:
         for revision, change in enumerate(self.changes[1:], 1):
             state, request = self.states[-1], change.get("request")
             ops = request["ops"] if request else change["ops"]
-            by_tenant = change["caller"].startswith("tenant")
+            by_tenant = bool(request) and change["caller"].startswith("tenant")
             try:
                 if request:
                     self.precondition(state, request)
@@ -399,7 +403,7 @@ class Judge:
                     )
         for line in (
             line
-            for kind in ("change", "read", "list", "events")
+            for kind in ("change", "read", "list", "events", "past", "revert")
             for line in self.by[kind]
             if line["who"].startswith("tenant") and line["answer"]
         ):

@@ -70,6 +70,7 @@ META = (
     "down_members",
 )
 UNKNOWN = (0, 504)
+ANY_READ = 2**53 - 1  # A revision that is never stale.
 net = functools.cache(ipaddress.ip_network)
 number = functools.cache(lambda text: int(ipaddress.ip_address(text)))
 
@@ -194,10 +195,10 @@ def apply(state, ops, revision, deleted, by_tenant, shown=lambda key: {}):
         current = 0 if was is None else revision if key in fresh else old(key)["revision"]
         if op.get("if_revision", current) != current:
             raise Refused(412, key)
-        if was is not None and key not in fresh and op.get("revision", current) != current:
+        if was is not None and key not in fresh and op.get("revision", current) not in (current, ANY_READ):
             stale.add(key)
         if (
-            "revision" in op
+            op.get("revision", ANY_READ) != ANY_READ
             and "if_revision" not in op
             and old(key) is None
             and any(

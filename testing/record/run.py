@@ -13,7 +13,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from client import OWNED, PATHS, url
-from rollout import Rollout
+from past import Past
 
 
 def command_line(pid):
@@ -23,7 +23,7 @@ def command_line(pid):
         return ""
 
 
-class Run(Rollout):
+class Run(Past):
     def faults(self, rng):
         def one():
             return rng.choice(["leader", "leader", "follower"])
@@ -211,7 +211,7 @@ class Run(Rollout):
             + [self.reader] * 3
             + [self.prober] * 2
             + [self.operator] * o.operators
-            + [self.repeater, self.token_user]
+            + [self.repeater, self.token_user, self.historian, self.reverter]
             + [self.roller] * o.rollout
         )
         workers = [

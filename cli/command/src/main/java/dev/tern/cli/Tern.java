@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.cli.change.RevertCommand;
 import dev.tern.cli.change.AdoptCommand;
 import dev.tern.cli.change.ApplyCommand;
 import dev.tern.cli.change.DeleteCommand;
@@ -77,6 +78,7 @@ public final class Tern {
           ApplyCommand.class,
           GetCommand.class,
           DeleteCommand.class,
+RevertCommand.class,
           DrainCommand.class,
           RulesCommand.class,
           TokenCommand.class,

@@ -1,5 +1,6 @@
 package dev.tern.config;
 
+import dev.tern.config.command.Reverting;
 import dev.tern.config.change.AddressUse;
 import dev.tern.config.change.DryRun;
 import dev.tern.config.change.GuestSight;
@@ -268,13 +269,18 @@ public final class ConfigMachine {
       List<Operation> ops,
       @Nullable Precondition precondition,
       Function<Switch, GuestSight> heard) {
-    Access access;
+return dryRun(caller, ops, precondition, null, heard);
+}
+
+/** The same for what may be a revert. */
+public DryRun dryRun(Caller caller, List<Operation> ops, @Nullable Precondition precondition, @Nullable Reverting reverting, Function<Switch, GuestSight> heard) {
+Access access;
     State copy;
     synchronized (this) {
       access = state.tokens.authenticate(caller);
       copy = state.toTryOn();
     }
-    return DryRun.on(copy, access, ops, precondition, heard);
+    return DryRun.on(copy, access, ops, precondition, reverting, heard);
   }
 
   private void showApplied() {

@@ -1,5 +1,6 @@
 package dev.tern.config;
 
+import dev.tern.config.store.Former;
 import dev.tern.config.change.ChangeOutcome;
 import dev.tern.config.change.NetEffect;
 import dev.tern.config.change.Transaction;
@@ -45,7 +46,8 @@ final class OpenGroup implements Transaction.Effects {
   private final List<Altered> altered = new ArrayList<>();
   private final List<Integer> revoking = new ArrayList<>(0);
   private final List<TokenAct> tokenActs = new ArrayList<>();
-  private final NetEffect effect;
+  private final List<Former> formers;
+private final NetEffect effect;
   private final ArrayBuf savedBytes;
   private final SavedForm saved;
   private final Heirs heirs;
@@ -58,6 +60,7 @@ final class OpenGroup implements Transaction.Effects {
   /** The count of commands is only for making room. */
   OpenGroup(State state, long timeMillis, int commands) {
     effect = new NetEffect(commands);
+formers = new ArrayList<>(commands);
     savedBytes = ArrayBuf.empty(USUAL_SAVED_BYTES * commands);
     saved = new SavedForm(savedBytes, timeMillis);
     this.state = state;
@@ -75,7 +78,10 @@ final class OpenGroup implements Transaction.Effects {
         logged.precondition.check(
             state.store, state.position.cluster(), access, change.ops().getFirst());
       }
-      transaction.room = room;
+      if (logged != null && logged.reverting != null) {
+transaction.reverts(logged.reverting);
+}
+transaction.room = room;
       transaction.sparing = logged == null ? null : logged.spared;
       taken = transaction.run(change.ops());
     } catch (Refusal refusal) {
@@ -98,6 +104,7 @@ final class OpenGroup implements Transaction.Effects {
     state.revision++;
     try {
       transaction.commit(this);
+transaction.addFormers(formers);
       heirs.succeed();
       boolean asSent = taken.equals(change.ops());
       add(
@@ -111,7 +118,8 @@ final class OpenGroup implements Transaction.Effects {
     }
     cost = transaction.cost(change.ops(), ticket, answers.getLast());
     transaction.forEachRoundEnded(this::renewTenures);
-    return answers.getLast();
+// A kept answer is read with the retry's operations, and those of a revert are others.
+return logged != null && logged.reverting != null ? answers.getLast().withoutResources() : answers.getLast();
   }
 
   /**
@@ -175,7 +183,8 @@ final class OpenGroup implements Transaction.Effects {
   }
 
   void replace(Resource old, Resource now) {
-    state.store.remove(old);
+    formers.add(Former.of(old, state.store.notes(old), Former.Writer.OPERATOR));
+state.store.remove(old);
     state.store.add(now);
     rewrote(now);
   }
@@ -236,7 +245,6 @@ final class OpenGroup implements Transaction.Effects {
         altered,
         revoking,
         records,
-        encoded,
-        tokenActs);
+        encoded, tokenActs, formers);
   }
 }

@@ -1,5 +1,7 @@
 package dev.tern.input;
 
+import dev.tern.input.write.RevertRoutes;
+import dev.tern.input.replica.PastStates;
 import dev.tern.confirm.Installs;
 import dev.tern.input.api.Api;
 import dev.tern.input.event.EventRoutes;
@@ -50,7 +52,7 @@ final class ApiStage {
     Workers workers = setup.workers();
     var startupQueue = new StartupQueue(links.installsLoop, links.log::ready, monitor::allServed);
 
-    new ChangeRoutes(
+    var changes = new ChangeRoutes(
             configuration,
             waits,
             ports,
@@ -59,9 +61,11 @@ final class ApiStage {
             startupQueue,
             duties.settler,
             applied.timeline,
-            workers)
-        .addTo(routes);
-    new ResourceRoutes(configuration, installs, ports, workers).addTo(routes);
+            workers);
+changes.addTo(routes);
+var past = new PastStates(configuration, applied.past, workers);
+new RevertRoutes(changes, past).addTo(routes);
+new ResourceRoutes(configuration, past, installs, ports, workers).addTo(routes);
     new GroupRoutes(configuration, history, waits, workers).addTo(routes);
     var followers =
         new Followers(

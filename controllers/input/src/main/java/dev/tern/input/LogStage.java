@@ -1,5 +1,6 @@
 package dev.tern.input;
 
+import dev.tern.input.trail.PastTrail;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Budget;
 import dev.tern.config.command.Command;
@@ -25,6 +26,7 @@ final class LogStage {
   final GroupPublisher publisher;
   final Admission admission;
   final AuditTrail trail;
+final PastTrail past;
   final FinishedMigrations migrations;
   final DownMembers downMembers;
   final AppliedState state;
@@ -53,7 +55,8 @@ final class LogStage {
             machine::groupTimes,
             setup.tuning(),
             System::currentTimeMillis);
-    migrations = new FinishedMigrations(links.installsLoop::nanoTime);
+    past = new PastTrail(setup.data().resolve("past"), setup.tuning(), System::currentTimeMillis, System::nanoTime);
+migrations = new FinishedMigrations(links.installsLoop::nanoTime);
     downMembers = new DownMembers(machine, installs, setup.host().newLoop("balancers"));
     var sampler = new InstallSampler(installs, timeline, links.log::ready);
     var news = new GroupNews(installs, history);
@@ -64,8 +67,7 @@ final class LogStage {
             links.log::leads,
             history,
             new RecentGroups(setup.data().resolve("recent"), history, machine::upPorts),
-            trail,
-            sampler.andThen(migrations).andThen(news::applied).andThen(downMembers),
+            trail, past, sampler.andThen(migrations).andThen(news::applied).andThen(downMembers),
             () -> {
               news.skipped();
               downMembers.reload();
@@ -84,6 +86,8 @@ final class LogStage {
     setup.atClose().accept(links.log::close);
     trail.start();
     setup.atClose().accept(trail::close);
+past.start();
+setup.atClose().accept(past::close);
   }
 
   /** Below a command's level, admission does without it. */

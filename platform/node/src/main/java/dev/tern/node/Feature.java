@@ -104,6 +104,7 @@ public enum Feature {
   LOGGED_LOSSES(FeatureLevel.STEADY),
   LOGGED_ROLLOUTS(FeatureLevel.STEADY),
   NUMBERED_HOLDERS(FeatureLevel.STEADY),
+  REVERTS(FeatureLevel.STEADY),
   RULE_LIMIT_FOR_EACH_SWITCH(FeatureLevel.STEADY),
   SPREAD_PREFIX_STAND_INS(FeatureLevel.STEADY),
   TENURE_ROUNDS(FeatureLevel.STEADY);

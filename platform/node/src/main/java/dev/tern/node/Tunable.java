@@ -19,6 +19,8 @@ public enum Tunable {
   GROUP_HISTORY_BYTES((forFewSwitches() ? 16 : 128) << 20, 1024, 1L << 36),
   AUDIT_DAYS(90, 1, 36_500),
   AUDIT_BYTES(16L << 30, 1 << 16, 1L << 50),
+  PAST_HOURS(24, 1, 876_000),
+  PAST_BYTES(16L << 30, 1 << 16, 1L << 50),
   ROLLOUT_SETTLE_SECONDS(10, 1, 604_800),
 
   ELECTION_TIMEOUT_MS(100, 50, 3000),

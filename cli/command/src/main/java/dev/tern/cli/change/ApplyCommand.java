@@ -84,10 +84,7 @@ public final class ApplyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (key != null && !key.matches("[ -~]+")) {
-      // HTTP would carry every other character as '?', so that different keys became one.
-      throw new IllegalArgumentException("--idempotency-key is empty, or is not ASCII");
-    }
+    ChangeOptions.checkKey(key);
     OperationFiles manifest = OperationFiles.read(files, tenant.name);
     if (prune != null) {
       OperationFiles.requireNoneSkipped(files);

@@ -1,5 +1,8 @@
 package dev.tern.cli.common;
 
+import java.util.function.Function;
+import dev.tern.client.UnavailableException;
+import dev.tern.client.RefusedException;
 import dev.tern.client.ApiAccess;
 import dev.tern.client.Patience;
 import dev.tern.client.TernClient;
@@ -22,7 +25,8 @@ import picocli.CommandLine.Spec;
  * folder's own addresses.
  */
 public final class ClientOptions {
-  private static final Duration NOTICE_AFTER = Duration.ofSeconds(2);
+  private static final Duration ONE_CONTROLLER = Duration.ofSeconds(5);
+private static final Duration NOTICE_AFTER = Duration.ofSeconds(2);
   private static final Duration NOTICE_EVERY = Duration.ofSeconds(5);
 
   @Mixin public DirOption dir = new DirOption();
@@ -130,7 +134,43 @@ public final class ClientOptions {
         access, new Patience(time.plus(serverWait), patience == null, this::show));
   }
 
-  /** Says now and then that the command is waiting, however many of its calls are. */
+  /**
+ * Runs work that needs the past. Each input controller keeps its own, so after a 410 the work runs
+ * again at each of them in turn.
+ */
+public <T> T whereKept(Duration serverWait, Function<TernClient, T> work) {
+RuntimeException failure;
+ApiAccess all;
+try (TernClient any = connect(serverWait)) {
+all = any.access();
+try {
+return work.apply(any);
+} catch (RefusedException refused) {
+failure = ifGone(refused);
+}
+}
+for (int i = 0; all.api().size() > 1 && i < all.api().size(); i++) {
+try (var one = new TernClient(all.only(i), ONE_CONTROLLER.plus(serverWait))) {
+return work.apply(one);
+} catch (RefusedException refused) {
+var _ = ifGone(refused);
+} catch (UnavailableException away) {
+if (away.outcomeUnknown()) {
+throw away;
+}
+}
+}
+throw failure;
+}
+
+private static RefusedException ifGone(RefusedException refused) {
+if (refused.status() != 410) {
+throw refused;
+}
+return refused;
+}
+
+/** Says now and then that the command is waiting, however many of its calls are. */
   private synchronized void show(Patience.Wait wait) {
     if (wait.soFar().compareTo(NOTICE_AFTER) >= 0 && System.nanoTime() - nextNoticeNanos >= 0) {
       nextNoticeNanos = System.nanoTime() + NOTICE_EVERY.toNanos();

@@ -18,12 +18,16 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Reads resources through the API, and works out which one a typed name means. */
-public record ResourceFinder(TernClient client, String filter) {
+/**
+ * Reads resources through the API, and works out which one a typed name means.
+ *
+ * @param at the group or time of which it reads, or null for now
+ */
+public record ResourceFinder(TernClient client, String filter, @Nullable String at) {
   private static final int PAGE = 1_000;
 
   public ResourceFinder(TernClient client) {
-    this(client, "");
+    this(client, "", null);
   }
 
   /** The start of an operation. */
@@ -60,7 +64,7 @@ public record ResourceFinder(TernClient client, String filter) {
   }
 
   public JsonNode get(ResourceName name) {
-    return get(name, "");
+    return get(name, at == null ? "" : "?at=" + TernClient.escape(at));
   }
 
   public JsonNode get(ResourceName name, String query) {
@@ -103,15 +107,21 @@ public record ResourceFinder(TernClient client, String filter) {
   public ResourceFinder where(String parameter, @Nullable String value) {
     return value == null
         ? this
-        : new ResourceFinder(client, filter + parameter + "=" + TernClient.escape(value) + "&");
-  }
+        : new ResourceFinder(client, filter + parameter + "=" + TernClient.escape(value) + "&", at); }
+
+public ResourceFinder unfiltered() {
+return new ResourceFinder(client, "", at);
+}
 
   public List<JsonNode> list(Kind kind, String tenant) {
     return pages(KindName.path(kind, tenant) + "?");
   }
 
-  /** All tenants' resources of a kind. Nothing if the token is a tenant's. */
-  public Optional<List<JsonNode>> listEverywhere(Kind kind) {
+  /** All tenants' resources of a kind. Nothing if the token is a tenant's, or for the past. */
+public Optional<List<JsonNode>> listEverywhere(Kind kind) {
+if (at != null) {
+return Optional.empty();
+}
     try {
       return Optional.of(pages("/v1/resources?kind=" + kind + "&"));
     } catch (RefusedException refused) {
@@ -177,7 +187,7 @@ public record ResourceFinder(TernClient client, String filter) {
     List<JsonNode> all = new ArrayList<>();
     String after = "";
     while (true) {
-      JsonNode page = client.get(query + filter + "limit=" + PAGE + after);
+      JsonNode page = client.get(query + where("at", at).filter + "limit=" + PAGE + after);
       page.path("items").forEach(all::add);
       if (!page.hasNonNull("next")) {
         return all;

@@ -1,5 +1,6 @@
 package dev.tern.cli.read;
 
+import dev.tern.cli.common.TypedTime;
 import dev.tern.cli.common.ClientOptions;
 import dev.tern.cli.common.KindName;
 import dev.tern.cli.common.OutputOptions;
@@ -157,36 +158,13 @@ public final class AuditCommand implements Runnable {
             : kind == null || kind.inTenant() ? tenant.name : null);
     query.put("name", name == null ? null : name.substring(slash + 1));
     query.put("caller", caller);
-    query.put("since", since == null ? null : time("--since", since).toString());
-    query.put("until", until == null ? null : time("--until", until).toString());
+    query.put("since", since == null ? null : TypedTime.parse("--since", since).toString());
+    query.put("until", until == null ? null : TypedTime.parse("--until", until).toString());
     var path = new StringBuilder("/v1/audit?limit=").append(limit + 1L);
     query.forEach(
         (key, value) ->
             path.append(value == null ? "" : "&" + key + "=" + TernClient.escape(value)));
     return path.toString();
-  }
-
-  /** Without a zone, a time is this machine's. */
-  private static Instant time(String option, String typed) {
-    String text = typed.strip().toUpperCase(Locale.ROOT).replace(' ', 'T');
-    try {
-      if (text.matches("[0-9]{1,6}[DHMS]")) {
-        return Instant.now().minus(Duration.parse((text.endsWith("D") ? "P" : "PT") + text));
-      }
-      if (!text.contains("T")) {
-        return LocalDate.parse(text).atStartOfDay(ZoneId.systemDefault()).toInstant();
-      }
-      return text.matches(".*T.*[-+Z].*")
-          ? OffsetDateTime.parse(text).toInstant()
-          : LocalDateTime.parse(text).atZone(ZoneId.systemDefault()).toInstant();
-    } catch (DateTimeParseException e) {
-      throw new IllegalArgumentException(
-          option
-              + " "
-              + Suggestions.quote(typed)
-              + " is not a time such as 90m, 2d, 2027-01-31 or 2027-01-31T09:00",
-          e);
-    }
   }
 
   private Trail read(TernClient api, String path) {

@@ -1,5 +1,6 @@
 package dev.tern.cli.read;
 
+import dev.tern.cli.common.TypedTime;
 import dev.tern.cli.change.ChangeOptions;
 import dev.tern.cli.common.ClientOptions;
 import dev.tern.cli.common.KindName;
@@ -39,7 +40,8 @@ import tools.jackson.databind.JsonNode;
       "  tern get ports --switch hv-3",
       "  tern get ports -l app=shop --subnet web",
       "  tern get subnet shop/web -o yaml",
-      "  tern get all -t shop -o yaml > shop.yaml"
+      "  tern get ports -t shop --at 2h",
+"  tern get all -t shop -o yaml > shop.yaml"
     })
 public final class GetCommand implements Callable<Integer> {
   @Parameters(
@@ -83,7 +85,10 @@ public final class GetCommand implements Callable<Integer> {
       description = "Only the port with this iface_id.")
   @Nullable String ifaceId;
 
-  @Option(
+  @Option(names = "--at", paramLabel = "GROUP|TIME", description = "As they were then. " + TypedTime.MOMENT)
+@Nullable String at;
+
+@Option(
       names = "--wait-up",
       description = "Wait until the named ports are plugged in and have their rules.")
   boolean awaitUp;
@@ -116,10 +121,16 @@ public final class GetCommand implements Callable<Integer> {
     if (awaitUp && (kind != Kind.PORT || names.isEmpty())) {
       throw new IllegalArgumentException("--wait-up goes with 'get port' and names");
     }
-    long deadline = System.nanoTime() + timeout.toNanos();
-    try (TernClient api = client.connect(awaitUp ? timeout : Duration.ZERO)) {
-      ResourceFinder catalog =
-          new ResourceFinder(api)
+    if (awaitUp && at != null) {
+throw new IllegalArgumentException("give --at or --wait-up, not both");
+}
+String moment = at == null ? null : TypedTime.moment("--at", at);
+return client.whereKept(awaitUp ? timeout : Duration.ZERO, api -> show(new ResourceFinder(api, "", moment), kind, all));
+}
+
+private int show(ResourceFinder finder, Kind kind, boolean all) {
+long deadline = System.nanoTime() + timeout.toNanos();
+ResourceFinder catalog = finder
               .where("label", labels.isEmpty() ? null : String.join(",", labels))
               .where("subnet", subnet)
               .where("ip", ip)
@@ -143,17 +154,18 @@ public final class GetCommand implements Callable<Integer> {
           });
       return !awaitUp || found.stream().allMatch(ChangeOptions::knownUp)
           ? 0
-          : ExitCode.NOT_INSTALLED;
-    }
-  }
+          : ExitCode.NOT_INSTALLED; }
 
   private JsonNode get(ResourceFinder catalog, ResourceName name, long deadline) {
     long millis = Math.max(0, Duration.ofNanos(deadline - System.nanoTime()).toMillis());
-    return catalog.get(name, awaitUp ? "?wait=up&timeout=" + millis + "ms" : "");
+    return awaitUp ? catalog.get(name, "?wait=up&timeout=" + millis + "ms") : catalog.get(name);
   }
 
   private List<JsonNode> list(ResourceFinder catalog, Kind kind) {
-    if (switchName != null) {
+    if (switchName != null && at != null) {
+String wanted = ResourceFinder.composed(catalog.get(ResourceName.ofSwitch(switchName)).path("name"));
+return owned(catalog, kind).stream().filter(port -> wanted.equals(port.path("switch").asString(""))).toList();
+} else if (switchName != null) {
       return catalog.portsOn(switchName).stream()
           .filter(port -> tenant.name == null || tenant.name.equals(port.path("tenant").asString()))
           .toList();
@@ -171,7 +183,7 @@ public final class GetCommand implements Callable<Integer> {
             () ->
                 // A tenant that nobody named may be deleted while the others are listed.
                 Parallel.map(
-                        new ResourceFinder(catalog.client()).names(Kind.TENANT),
+                        catalog.unfiltered().names(Kind.TENANT),
                         each -> ResourceFinder.ifThere(() -> catalog.list(kind, each)))
                     .stream()
                     .flatMap(List::stream)
@@ -182,7 +194,7 @@ public final class GetCommand implements Callable<Integer> {
   private List<JsonNode> everything(ResourceFinder catalog) {
     List<JsonNode> tenants =
         tenant.name == null
-            ? new ResourceFinder(catalog.client()).list(Kind.TENANT, "")
+            ? catalog.unfiltered().list(Kind.TENANT, "")
             : List.of(catalog.get(ResourceName.ofTenant(tenant.name)));
     List<Kind> kinds = Arrays.stream(Kind.values()).filter(Kind::inTenant).toList();
     Map<String, List<JsonNode>> byOwner =

@@ -96,7 +96,10 @@ public final class Drafts {
   private @Nullable NameRoom names;
   private @Nullable SubnetMove move;
   private BudgetSpending.@Nullable Tab tab;
-  private boolean lone;
+  /** Whether a {@link RevertPlan} has made the operations, which are then as an operator's. */
+boolean planned;
+
+private boolean lone;
   private boolean failover;
   private List<Operation> taken = List.of();
   private List<Operation> adoptions = List.of();
@@ -126,7 +129,11 @@ public final class Drafts {
     taken = new ArrayList<>(ops.size());
     for (Operation op : ops) {
       try {
-        access.checkWrite(op);
+        if (planned) {
+access.checkRead(op.target());
+} else {
+access.checkWrite(op);
+}
         taken.add(adoptsOnlyTombstones(op) ? op : take(op, taken.size()));
       } catch (Refusal refusal) {
         throw refusal.at(taken.size(), op.target());
@@ -268,7 +275,7 @@ public final class Drafts {
     if (!draft.live && op.verb() != Verb.PUT) {
       throw missing(op.target());
     }
-    if (!access.isOperator() && op.target().kind() == Kind.PORT) {
+    if (!access.isOperator() && !planned && op.target().kind() == Kind.PORT) {
       op = Feature.LAPSED_RESTRAINTS.at(level) ? PortEdits.withoutLapsedRestraints(op, draft) : op;
       PortEdits.checkLock(op, draft);
     }
@@ -285,7 +292,7 @@ public final class Drafts {
       delete(draft, op.cascade());
       return op;
     }
-    Operation full = access.isOperator() ? op : asOperator(op, draft);
+    Operation full = access.isOperator() || planned ? op : asOperator(op, draft);
     write(draft, full);
     return full;
   }

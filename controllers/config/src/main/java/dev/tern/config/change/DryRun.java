@@ -1,5 +1,6 @@
 package dev.tern.config.change;
 
+import dev.tern.config.command.Reverting;
 import dev.tern.config.command.Altered;
 import dev.tern.config.command.Precondition;
 import dev.tern.config.command.Result;
@@ -48,14 +49,17 @@ public record DryRun(
       State copy,
       Access access,
       List<Operation> ops,
-      @Nullable Precondition precondition,
+      @Nullable Precondition precondition, @Nullable Reverting reverting,
       Function<Switch, GuestSight> heard) {
     Store before = copy.store.copy();
     if (precondition != null) {
       precondition.check(copy.store, copy.position.cluster(), access, ops.getFirst());
     }
     Transaction transaction = Transaction.begin(copy, access, ops, 0);
-    IntFunction<GuestSight> sights =
+    if (reverting != null) {
+transaction.reverts(reverting);
+}
+IntFunction<GuestSight> sights =
         key -> {
           GuestSight sight =
               before.find(Kind.SWITCH, key) instanceof Switch node

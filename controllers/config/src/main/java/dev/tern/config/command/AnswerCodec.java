@@ -55,13 +55,7 @@ final class AnswerCodec {
    */
   static Result writeAbridged(ByteBuf out, Result.Accepted whole, int length) {
     var rest =
-        new Result.Accepted(
-            whole.group(),
-            List.of(),
-            whole.tenants(),
-            whole.switches(),
-            whole.effective(),
-            whole.revokes());
+        whole.withoutResources();
     Wire.writeVarLong(out.writeByte(ABRIDGED), length);
     write(out, List.of(), rest, Long.MAX_VALUE);
     return rest;

@@ -58,10 +58,21 @@ public sealed interface Command {
     }
   }
 
-  /**
+  /** Applies a change that puts a tenant back. Its answer has no resources. */
+record Revert(Reverting reverting, Submit submit) implements Command {
+static final byte TYPE = 96;
+
+@Override
+public void require(Levels levels) {
+levels.require(FeatureLevel.STEADY);
+submit.require(levels);
+}
+}
+
+/**
    * Applies a change, unless it would {@code cut off} a running guest.
    *
-   * @param change a {@link Submit} or a {@link Conditional}
+   * @param change a {@link Submit}, a {@link Conditional} or a {@link Revert}
    * @param onlyEnabled a port that it leaves disabled is not spared
    */
   record Sparing(Command change, boolean onlyEnabled) implements Command {
@@ -379,7 +390,11 @@ public sealed interface Command {
               precondition.write(out.writeByte(Conditional.TYPE));
               out.writeBytes(submit.encode());
             }
-            case Sparing(Command change, boolean onlyEnabled) ->
+            case Revert(Reverting reverting, Submit submit) -> {
+reverting.write(out.writeByte(Revert.TYPE));
+out.writeBytes(submit.encode());
+}
+case Sparing(Command change, boolean onlyEnabled) ->
                 out.writeByte(onlyEnabled ? Sparing.ENABLED_TYPE : Sparing.TYPE)
                     .writeBytes(change.encode());
             case Dated(long clock, Command request) ->
@@ -491,7 +506,8 @@ public sealed interface Command {
       case ReportUp.TYPE -> new ReportUp(UpPorts.readSeats(in), in.readLong());
       case Conditional.TYPE ->
           new Conditional(Precondition.read(in), (Submit) decode(ByteBufUtil.getBytes(in)));
-      case Refuse.TYPE -> new Refuse(AnswerCodec.readProblem(in), decode(ByteBufUtil.getBytes(in)));
+      case Revert.TYPE -> new Revert(Reverting.read(in), (Submit) decode(ByteBufUtil.getBytes(in)));
+case Refuse.TYPE -> new Refuse(AnswerCodec.readProblem(in), decode(ByteBufUtil.getBytes(in)));
       default ->
           throw new ProtocolException(
               "the log holds a command of type " + type + ", which needs a newer version of Tern");

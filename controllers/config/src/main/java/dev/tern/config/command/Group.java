@@ -1,5 +1,6 @@
 package dev.tern.config.command;
 
+import dev.tern.config.store.Former;
 import dev.tern.config.schema.Access;
 import dev.tern.model.ConfigRecord;
 import dev.tern.stream.Position;
@@ -17,6 +18,7 @@ import java.util.List;
  * @param records their net effect
  * @param encoded each of {@code records} as bytes
  * @param tokenActs the tokens that were issued or revoked in the same entry
+ * @param formers what each write replaced, in order
  */
 public record Group(
     Position position,
@@ -28,4 +30,4 @@ public record Group(
     List<Integer> revoking,
     List<ConfigRecord> records,
     List<byte[]> encoded,
-    List<TokenAct> tokenActs) {}
+    List<TokenAct> tokenActs, List<Former> formers) {}

@@ -20,6 +20,7 @@ public final class Logged {
   public final Command command;
 
   public final @Nullable Precondition precondition;
+public final @Nullable Reverting reverting;
 
   /** What the change is to be refused with, untried. */
   public final @Nullable Problem refusal;
@@ -67,7 +68,8 @@ public final class Logged {
         precondition == null
             ? 0
             : Digests.HASH.hashBytesToLong(bytes, from, in.readerIndex() - from);
-    Caller caller = Command.readSubmitter(in);
+    reverting = bytes[from] == Command.Revert.TYPE ? Reverting.read(in.skipBytes(1)) : null;
+Caller caller = Command.readSubmitter(in);
     changeFrom = in.readerIndex();
     List<Operation> ops = caller == null ? List.of() : Wire.readList(in, Operation::decode);
     opsUntil = in.readerIndex();
@@ -85,7 +87,7 @@ public final class Logged {
     }
     if (!caller.equals(keyed)) {
       long ops = Digests.HASH.hashBytesToLong(bytes, changeFrom, opsUntil - changeFrom);
-      key = Answers.Key.of(caller, text, ops ^ preconditionHash);
+      key = Answers.Key.of(caller, text, reverting == null ? ops ^ preconditionHash : reverting.request());
       keyed = caller;
     }
     return key;

@@ -37,7 +37,11 @@ public sealed interface Result {
           : this;
     }
 
-    Accepted asEffective(boolean takesAway) {
+    public Accepted withoutResources() {
+return new Accepted(group, List.of(), tenants, switches, effective, revokes);
+}
+
+Accepted asEffective(boolean takesAway) {
       return new Accepted(group, resources, tenants, switches, true, takesAway);
     }
   }

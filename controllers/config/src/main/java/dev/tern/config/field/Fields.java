@@ -224,7 +224,12 @@ public final class Fields {
     return changes.clearing(set & ~target.set);
   }
 
-  public Fields withChanges(Fields changes) {
+  /** These fields, and a null for each that only the others have. */
+public Fields inPlaceOf(Fields others) {
+return new Fields(of == null ? others.of : of, set, others.set & ~set, values);
+}
+
+public Fields withChanges(Fields changes) {
     return overlaid(changes, false);
   }
 

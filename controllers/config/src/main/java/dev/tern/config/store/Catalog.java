@@ -91,7 +91,16 @@ public final class Catalog implements Resources {
     return store.after(tenant, kind, "");
   }
 
-  public int count(int tenant, Kind kind) {
+  /** See {@link Store#stampOf}. */
+public long stampOf(String tenant) {
+return store.stampOf(tenant);
+}
+
+public @Nullable Resource owner(Claim claim) {
+return store.owner(claim);
+}
+
+public int count(int tenant, Kind kind) {
     return store.count(tenant, kind);
   }
 

@@ -106,7 +106,10 @@ public record Notes(Kind kind, int key, Fields fields) {
     }
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
-      if (draft.replaced && draft.before != null) {
+      if (draft.before != null) {
+draft.notesBefore = store.notes(draft.before);
+}
+if (draft.replaced && draft.before != null) {
         store.note(draft.before, Fields.EMPTY);
       }
       if (draft.after != null) {

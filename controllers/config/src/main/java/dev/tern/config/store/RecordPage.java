@@ -2,6 +2,7 @@ package dev.tern.config.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tern.node.Wire;
 import dev.tern.config.table.CacheLines;
 import dev.tern.config.table.TaggedIndex;
 import dev.tern.model.Kind;
@@ -217,7 +218,12 @@ final class RecordPage {
     return new String(bytes, after(at), numberAt(bytes, at), UTF_8);
   }
 
-  /** The rows of one kind, in the order of their names. */
+  long revision(int row) {
+int at = nameAt(row);
+return Wire.readVarLong(ArrayBuf.of(bytes).readerIndex(after(at) + numberAt(bytes, at)));
+}
+
+/** The rows of one kind, in the order of their names. */
   IntList inOrder(Kind kind) {
     Sorted last = sorted;
     if (last != null && last.kind == kind) {

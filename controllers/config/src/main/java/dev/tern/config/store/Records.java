@@ -1,5 +1,6 @@
 package dev.tern.config.store;
 
+import java.util.LongSummaryStatistics;
 import dev.tern.config.table.SharedTable;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
@@ -151,7 +152,14 @@ public final class Records {
     return pageOf(row).name(row % PAGE_ROWS);
   }
 
-  long hashOfName(int row) {
+  /** The highest of all, or 0. */
+long newestRevision() {
+var revisions = new LongSummaryStatistics();
+forEach(row -> revisions.accept(pageOf(row).revision(row % PAGE_ROWS)));
+return Math.max(0, revisions.getMax());
+}
+
+long hashOfName(int row) {
     return pageOf(row).hashOfName(row % PAGE_ROWS);
   }
 

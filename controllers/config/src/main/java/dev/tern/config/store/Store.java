@@ -3,6 +3,7 @@ package dev.tern.config.store;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tern.node.Digests;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.field.Resources;
@@ -362,7 +363,20 @@ public final class Store implements Resources {
     return all;
   }
 
-  public long placedFilters(int tenant) {
+  /**
+ * A number that is another once any of a tenant's resources reads otherwise: a write gives a higher
+ * revision, and a delete alone a lower count. It is 0 if there is no such tenant.
+ */
+public long stampOf(String tenant) {
+TenantResources holdings = tenants.find(tenant);
+if (holdings == null || holdings.owner == null) {
+return 0;
+}
+long newest = Math.max(holdings.owner.revision(), holdings.records.newestRevision());
+return Digests.HASH.hashLongLongToLong(newest, holdings.records.size());
+}
+
+public long placedFilters(int tenant) {
     return holdings(tenant).estimate().placedFilters();
   }
 

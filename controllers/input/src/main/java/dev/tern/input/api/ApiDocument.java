@@ -241,11 +241,11 @@ final class ApiDocument {
             kind.forOperators(),
             ok(ref("schemas", type + "List")));
     collection.set(
-        "get", takes(takes(list, List.of("limit", "after")), ListFilter.parameters(kind)));
+        "get", takes(takes(takes(list, List.of("limit", "after")), ListFilter.parameters(kind)), List.of("at")));
 
     ObjectNode get =
         call("get" + type, "Read " + one, kind.forOperators(), ok(ref("schemas", type)));
-    item.set("get", kind == Kind.PORT ? takes(get, List.of("portWait", "timeout")) : get);
+    item.set("get", takes(get, kind == Kind.PORT ? List.of("portWait", "timeout", "at") : List.of("at")));
 
     item.set(
         "put",

@@ -26,7 +26,7 @@ public final class Routes {
 
   /** These need no value, if they have no equals sign either. */
   private static final Set<String> FLAGS =
-      Set.of("cascade", "dry_run", "resources", "spare_enabled", "spare_running");
+      Set.of("cascade", "dry_run", "keep_placement", "resources", "spare_enabled", "spare_running");
 
   private static final Set<String> FOR_COMPUTE =
       Set.of(

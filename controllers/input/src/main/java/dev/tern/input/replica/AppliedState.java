@@ -1,5 +1,7 @@
 package dev.tern.input.replica;
 
+import dev.tern.input.trail.PastTrail;
+import dev.tern.config.store.Catalog;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Group;
@@ -45,6 +47,7 @@ public final class AppliedState implements StateMachine<Result> {
   private final GroupHistory history;
   private final RecentGroups recent;
   private final AuditTrail trail;
+private final PastTrail past;
   private final Consumer<Group> observer;
   private final Runnable onSkip;
   private final ApplyTimer meter;
@@ -63,8 +66,7 @@ public final class AppliedState implements StateMachine<Result> {
       BooleanSupplier leading,
       GroupHistory history,
       RecentGroups recent,
-      AuditTrail trail,
-      Consumer<Group> observer,
+      AuditTrail trail, PastTrail past, Consumer<Group> observer,
       Runnable onSkip,
       ApplyTimer meter,
       LongSupplier witnessed,
@@ -78,6 +80,7 @@ public final class AppliedState implements StateMachine<Result> {
     this.history = history;
     this.recent = recent;
     this.trail = trail;
+this.past = past;
     this.observer = observer;
     this.onSkip = onSkip;
     this.meter = meter;
@@ -92,7 +95,7 @@ public final class AppliedState implements StateMachine<Result> {
 
   @Override
   public void begin(int level) {
-    pass(machine.begin(level));
+    pass(machine.begin(level), System.currentTimeMillis());
   }
 
   @Override
@@ -121,14 +124,25 @@ public final class AppliedState implements StateMachine<Result> {
 
   @Override
   public void restore(InputStream image) throws IOException {
-    machine.load(image);
-    restart();
-  }
+    Catalog before = machine.catalog();
+long began = machine.historyBegan();
+long millis = machine.groupTimes().lastMillis();
+machine.load(image);
+if (machine.position().cluster() == before.position().cluster()
+&& machine.position().group() > before.position().group()
+&& machine.historyBegan() == began
+&& machine.levels().has(Feature.GROUP_TIMES)) {
+long latest = machine.groupTimes().lastMillis();
+past.leap(before, machine.catalog(), machine.groupTimes().between(millis, latest).from(), latest);
+}
+restart();
+}
 
   private void restart() {
     Position position = machine.position();
     cluster = position.cluster();
     recent.restart(position, index);
+past.standsAt(position, machine.groupTimes().lastMillis());
     history.dates().add(index, machine.appliedLog().installed().through(), List.of(), group());
     onSkip.run();
     countSwitches();
@@ -151,7 +165,7 @@ public final class AppliedState implements StateMachine<Result> {
   public List<Result> apply(long timeMillis, List<byte[]> commands) {
     long start = System.nanoTime();
     ConfigMachine.Applied applied = machine.apply(timeMillis, commands, meter.start());
-    pass(applied.group());
+    pass(applied.group(), timeMillis);
     meter.finish(commands);
     commands.forEach(this::date);
     history.dates().reached(index);
@@ -171,10 +185,11 @@ public final class AppliedState implements StateMachine<Result> {
     }
   }
 
-  private void pass(@Nullable Group group) {
+  private void pass(@Nullable Group group, long timeMillis) {
     if (group != null) {
       publisher.publish(group, leading.getAsBoolean());
       history.add(group);
+past.add(group, timeMillis);
       for (Result.Accepted answer : group.answers()) {
         if (!answer.switches().isEmpty()) {
           countSwitches();
@@ -219,6 +234,7 @@ public final class AppliedState implements StateMachine<Result> {
       public void writeTo(OutputStream out) throws IOException {
         saveRecent.run();
         trail.sync();
+past.sync();
         captured.writeHead(out);
       }
 

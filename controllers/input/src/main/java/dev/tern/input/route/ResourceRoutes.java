@@ -2,6 +2,8 @@ package dev.tern.input.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tern.input.trail.Moment;
+import dev.tern.input.replica.PastStates;
 import dev.tern.config.field.Literals;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.View;
@@ -37,7 +39,7 @@ import java.util.function.Function;
 
 /** Every call that reads resources. Each sees all changes that were acknowledged before it. */
 public record ResourceRoutes(
-    Configuration configuration, Installs installs, PortStates ports, Workers workers) {
+    Configuration configuration, PastStates past, Installs installs, PortStates ports, Workers workers) {
   private static final int LONGEST_PAGE = 1000;
 
   /** A page ends with the resource that brings it to this size. */
@@ -46,10 +48,10 @@ public record ResourceRoutes(
   public void addTo(Routes routes) {
     for (Kind kind : Kind.values()) {
       boolean forTenants = !kind.forOperators();
-      String options = kind == Kind.PORT ? "?wait&timeout" : "";
+      String options = kind == Kind.PORT ? "?at&wait&timeout" : "?at";
       routes.add("GET " + Routes.item(kind) + options, forTenants, call -> get(call, kind));
       routes.add(
-          "GET " + Routes.collection(kind) + "?limit&after&" + filters(kind),
+          "GET " + Routes.collection(kind) + "?at&limit&after&" + filters(kind),
           forTenants,
           call -> list(call, kind));
     }
@@ -68,7 +70,14 @@ public record ResourceRoutes(
 
   private CompletableFuture<Response> get(Call call, Kind kind) {
     var name = new ResourceName(kind, call.variable("tenant"), call.variable("name"));
-    return WaitCondition.of(call, WaitCondition.UP) == WaitCondition.SAVED
+    Moment at = PastStates.moment(call, "at");
+if (at != null && call.request().parameter("wait") != null) {
+throw Call.invalid("wait", "no wait beside at", "up");
+} else if (at != null) {
+call.access().checkRead(name);
+return past.read(call, at, kind.inTenant() ? name.tenant() : "", then -> tagged(then.view(call.access(), then.resource(call.access(), name))));
+}
+return WaitCondition.of(call, WaitCondition.UP) == WaitCondition.SAVED
         ? read(call, name, this::tagged)
         : onceUp(call, name);
   }
@@ -111,19 +120,16 @@ public record ResourceRoutes(
   private CompletableFuture<Response> list(Call call, Kind kind) {
     int limit = limit(call);
     String after = call.parameter("after", Literals::composed, "");
-    return configuration.read(
-        call,
-        workers.bulk(call),
-        catalog -> {
-          var items = catalog.list(call.access(), kind, call.variable("tenant"), after);
+    Function<Catalog, Response> query = catalog -> { var items = catalog.list(call.access(), kind, call.variable("tenant"), after);
           Resource tenant = catalog.find(ResourceName.ofTenant(call.variable("tenant")));
           var few =
               tenant == null ? null : ListFilter.of(call, kind).candidates(catalog, tenant.key());
           if (few != null) {
             items = few.filter(port -> port.name().compareTo(after) > 0).iterator();
           }
-          return page(call, catalog, kind, items, limit, PAGE_BYTES, Resource::name);
-        });
+          return page(call, catalog, kind, items, limit, PAGE_BYTES, Resource::name); };
+Moment at = PastStates.moment(call, "at");
+return at == null ? configuration.read(call, workers.bulk(call), query) : past.read(call, at, call.variable("tenant"), query);
   }
 
   private CompletableFuture<Response> listEverywhere(Call call) {
@@ -191,6 +197,8 @@ public record ResourceRoutes(
       int enoughBytes,
       Function<Resource, String> place) {
     var filter = ListFilter.of(call, kind);
+// Nothing tells which ports were up in the past.
+boolean live = call.request().parameter("at") == null;
     String cursor =
         EventCursor.after(catalog.position()).toString()
             + PortFeed.MARK
@@ -204,7 +212,8 @@ public record ResourceRoutes(
               for (int count = 0;
                   item != null && count < limit && Responses.printed(json) < enoughBytes;
                   count++) {
-                ports.show(catalog.view(call.access(), item), false).writeTo(json);
+                View view = catalog.view(call.access(), item);
+(live ? ports.show(view, false) : view).writeTo(json);
                 last = item;
                 item = filter.next(items, catalog);
               }

@@ -160,7 +160,7 @@ record AuditBlock(
     return changes;
   }
 
-  private static boolean isWhole(byte[] hashed) {
+  static boolean isWhole(byte[] hashed) {
     int end = hashed.length - Long.BYTES;
     return ByteBuffer.wrap(hashed).getLong(end) == Digests.HASH.hashBytesToLong(hashed, 0, end);
   }

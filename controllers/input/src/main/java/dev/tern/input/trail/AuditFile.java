@@ -24,10 +24,13 @@ public record AuditFile(Path path, long firstGroup, long firstMillis) {
   private static final Pattern NAME = Pattern.compile("([0-9]{18})-([0-9]{1,18})");
 
   static AuditFile startingWith(AuditBlock block, long latestBefore, Path folder) {
-    long millis = Math.max(block.earliest(), latestBefore);
-    return new AuditFile(
-        folder.resolve("%018d-%d".formatted(block.first(), millis)), block.first(), millis);
-  }
+    return named(folder, block.first(), Math.max(block.earliest(), latestBefore));
+}
+
+/** A {@link PastTrail} names its files alike, with a serial number in place of the group. */
+static AuditFile named(Path folder, long number, long millis) {
+return new AuditFile(folder.resolve("%018d-%d".formatted(number, millis)), number, millis);
+}
 
   /** Oldest first. */
   static List<AuditFile> in(Path folder) throws IOException {

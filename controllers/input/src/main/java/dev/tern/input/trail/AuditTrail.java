@@ -37,16 +37,15 @@ import org.slf4j.LoggerFactory;
 public final class AuditTrail implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditTrail.class);
   private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
-  private static final int FILE_BYTES = 16 << 20;
+  
   private static final int BLOCK_BYTES = 1 << 20;
 
   private final Path folder;
   private final GroupHistory history;
   private final Supplier<GroupTimes> times;
-  private final long mostBytes;
-  private final long keptMillis;
+  private final TrailRoom room;
   private final LongSupplier clock;
-  private final WaryClock expiryClock;
+  
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("audit").daemon().factory());
@@ -55,8 +54,7 @@ public final class AuditTrail implements AutoCloseable {
   private boolean failing;
   private @Nullable AuditFile open;
 
-  /** In all files, when the oldest were last deleted. */
-  private long bytesKept;
+  
 
   private long openBytes;
   private long openEarliest;
@@ -73,10 +71,9 @@ public final class AuditTrail implements AutoCloseable {
     this.folder = folder;
     this.history = history;
     this.times = times;
-    this.mostBytes = tuning.get(Tunable.AUDIT_BYTES);
-    this.keptMillis = tuning.get(Tunable.AUDIT_DAYS) * DAY_MILLIS;
+    
     this.clock = clock;
-    this.expiryClock = new WaryClock(clock, history::nanoTime);
+    this.room = new TrailRoom(folder, tuning.get(Tunable.AUDIT_BYTES), tuning.get(Tunable.AUDIT_DAYS) * DAY_MILLIS, new WaryClock(clock, history::nanoTime));
   }
 
   public void start() {
@@ -110,7 +107,7 @@ public final class AuditTrail implements AutoCloseable {
 
   private synchronized void attempt(boolean sync) {
     try {
-      if (bytesKept > room()) {
+      if (room.isExceeded()) {
         expire();
       }
       append();
@@ -155,7 +152,7 @@ public final class AuditTrail implements AutoCloseable {
         Objects.requireNonNull(
             AuditBlock.of(ByteBufUtil.getBytes(bytes, 0, AuditBlock.HEAD_BYTES)));
     if (open == null
-        || openBytes >= Math.min(FILE_BYTES, mostBytes / 4)
+        || openBytes >= room.fileBytes()
         || block.latest() - openEarliest > DAY_MILLIS) {
       if (open != null) {
         Disk.sync(open.path());
@@ -221,38 +218,8 @@ public final class AuditTrail implements AutoCloseable {
     loaded = true;
   }
 
-  /** The log needs the same disk, so the trail also takes at most a quarter of what that leaves. */
-  private long room() {
-    return Math.min(mostBytes, (bytesKept + folder.toFile().getUsableSpace()) / 4);
-  }
-
   private synchronized void expire() {
-    try {
-      List<AuditFile> files = AuditFile.in(folder);
-      bytesKept = 0;
-      for (AuditFile file : files) {
-        bytesKept += Files.size(file.path());
-      }
-      long room = room();
-      long now = expiryClock.millis();
-      for (int i = 0;
-          i < files.size() - 1
-              && (bytesKept > room || beganLongAgo(files.subList(i + 1, files.size()), now));
-          i++) {
-        bytesKept -= Files.size(files.get(i).path());
-        Files.delete(files.get(i).path());
-      }
-    } catch (IOException e) {
-      LOG.warn("cannot delete the oldest part of the audit trail: {}", e.toString());
-    }
-  }
-
-  /** A name that lies in the future is of a leader whose clock was ahead, and tells nothing. */
-  private boolean beganLongAgo(List<AuditFile> later, long now) {
-    return later.stream()
-        .filter(file -> file.firstMillis() <= now)
-        .limit(1)
-        .anyMatch(file -> now - file.firstMillis() > keptMillis);
+    room.expire();
   }
 
   @Override

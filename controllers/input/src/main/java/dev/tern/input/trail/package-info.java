@@ -1,2 +1,2 @@
-/** The audit trail on disk: who changed what, and when. */
+/** What is kept on disk of the past: who changed what and when, and what each change replaced. */
 package dev.tern.input.trail;

@@ -2,6 +2,7 @@ package dev.tern.input.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tern.config.command.Command;
 import dev.tern.config.change.GuestCutoff;
 import dev.tern.config.command.Change;
 import dev.tern.config.command.Cost;
@@ -64,7 +65,7 @@ public record ChangeRoutes(
     Settler settler,
     Timeline timeline,
     Workers workers) {
-  private static final String OPTIONS = "?wait&timeout&dry_run&spare_running&spare_enabled";
+  static final String OPTIONS = "?wait&timeout&dry_run&spare_running&spare_enabled";
   private static final int SHORT_BODY_BYTES = 8 << 10;
 
   /** A member that has just started takes this long to hear of the switches. */
@@ -109,7 +110,7 @@ public record ChangeRoutes(
     body.set(field, value);
   }
 
-  private @Nullable Response screen(Call call) {
+  @Nullable Response screen(Call call) {
     long unreadNanos = call.request().unreadNanos();
     if (configuration.ready()) {
       return Admission.screen(unreadNanos);
@@ -158,12 +159,16 @@ public record ChangeRoutes(
     if (dryRun) {
       return refusal
           .map(problem -> completedFuture(Responses.problem(problem)))
-          .orElseGet(() -> trials().answer(call, ops));
+          .orElseGet(() -> trials().answer(call, ops, null));
     }
     return save(call, ops, refusal);
   }
 
   private CompletableFuture<Result> submit(Call call, Change change) {
+return submit(call, change, Submitter.command(call, change));
+}
+
+CompletableFuture<Result> submit(Call call, Change change, Command command) {
     if (!change.ops().stream().allMatch(Operation::plainlyRevokes)) {
       configuration.requireRoom();
     }
@@ -177,7 +182,7 @@ public record ChangeRoutes(
                 tenant,
                 change.ops().size(),
                 change.ops().stream().allMatch(Operation::plainlyRevokes)))
-        .submit(call, change, admission.isWide(tenant));
+        .submit(call, change, command, admission.isWide(tenant));
   }
 
   private boolean logKnowsWhatRuns() {
@@ -207,12 +212,15 @@ public record ChangeRoutes(
 
   /** A retry gets its first answer, though a port has come up since, or Tern has grown stricter. */
   private CompletableFuture<Result> refuse(Call call, Change change, Problem problem) {
-    var earlier = new EarlierAnswers(configuration, workers);
-    return gate(call, Cost.tenantOf(call.access(), change.ops()), 0, false)
-        .pass(
-            _ ->
-                completedFuture(change)
-                    .thenComposeAsync(asked -> earlier.to(call, asked), workers.bulk(call))
+    return refuse(call, Cost.tenantOf(call.access(), change.ops()), earlier -> earlier.to(call, change), problem);
+}
+
+CompletableFuture<Result> refuse(Call call, Command.Revert revert, Problem problem) {
+return refuse(call, revert.reverting().tenant(), earlier -> earlier.to(call, revert), problem);
+}
+
+private CompletableFuture<Result> refuse(Call call, String tenant, Function<EarlierAnswers, CompletableFuture<Optional<Result>>> ask, Problem problem) {
+return gate(call, tenant, 0, false).pass(_ -> completedFuture(new EarlierAnswers(configuration, workers)).thenComposeAsync(ask, workers.bulk(call))
                     .thenApply(first -> first.orElse(new Result.Refused(problem))));
   }
 
@@ -223,18 +231,20 @@ public record ChangeRoutes(
     if (until.up) {
       configuration.levels().require(FeatureLevel.IDENTITY);
     }
-    long deadline = call.installDeadline();
     var change = new Change(ops, call.idempotencyKey());
-    List<ResourceName> awaited = until.up ? PortStates.writtenBy(ops) : List.of();
+    return answer(call, until, until.up ? PortStates.writtenBy(ops) : List.of(), () -> refusal.isPresent()
+? refuse(call, change, refusal.get())
+: (call.flag("spare_running") || call.flag("spare_enabled")) && !logKnowsWhatRuns()
+? submitIfSparing(call, change, LISTENING_SECONDS) : submit(call, change));
+}
+
+/** Submits a change, and answers once the wait for it has ended. */
+CompletableFuture<Response> answer(Call call, WaitCondition until, List<ResourceName> awaited, Supplier<CompletableFuture<Result>> submit) {
+long deadline = call.installDeadline();
     long arrived = call.request().arrivedNanos();
     long parsed = System.nanoTime();
     long appliedBefore = configuration.group();
-    CompletableFuture<Result> result =
-        refusal.isPresent()
-            ? refuse(call, change, refusal.get())
-            : (call.flag("spare_running") || call.flag("spare_enabled")) && !logKnowsWhatRuns()
-                ? submitIfSparing(call, change, LISTENING_SECONDS)
-                : submit(call, change);
+    CompletableFuture<Result> result = submit.get();
     InputMetrics.observe(InputMetrics.PARSE, parsed - arrived);
     return result.thenCompose(
         outcome -> {
@@ -308,7 +318,7 @@ public record ChangeRoutes(
         : save -> admission.pass(ask, save);
   }
 
-  private DryRunAnswers trials() {
+  DryRunAnswers trials() {
     return new DryRunAnswers(configuration, waits.installs(), ports, monitor.foreign(), workers);
   }
 }

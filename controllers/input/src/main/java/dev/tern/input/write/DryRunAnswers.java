@@ -2,6 +2,8 @@ package dev.tern.input.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import org.jspecify.annotations.Nullable;
+import dev.tern.config.command.Reverting;
 import dev.tern.config.change.DryRun;
 import dev.tern.config.change.GuestCutoff;
 import dev.tern.config.field.Problem;
@@ -45,10 +47,10 @@ record DryRunAnswers(
     PortStates ports,
     ForeignSwitches foreign,
     Workers workers) {
-  CompletableFuture<Response> answer(Call call, List<Operation> ops) {
+  CompletableFuture<Response> answer(Call call, List<Operation> ops, @Nullable Reverting reverting) {
     return configuration
         .caughtUp()
-        .thenCompose(_ -> Workers.ifWanted(call, workers.compiler(call), () -> tryOut(call, ops)))
+        .thenCompose(_ -> Workers.ifWanted(call, workers.compiler(call), () -> tryOut(call, ops, reverting)))
         .thenCompose(answer -> answer);
   }
 
@@ -63,7 +65,7 @@ record DryRunAnswers(
                     workers.bulk(call),
                     () -> {
                       try {
-                        DryRun run = configuration.dryRun(call, ops, foreign, true);
+                        DryRun run = configuration.dryRun(call, ops, null, foreign, true);
                         return call.flag("spare_running")
                             ? run.cutsOff()
                             : run.cutsOffUnlessDisabled();
@@ -76,8 +78,8 @@ record DryRunAnswers(
                     }));
   }
 
-  private CompletableFuture<Response> tryOut(Call call, List<Operation> ops) {
-    DryRun run = configuration.dryRun(call, ops, foreign, false);
+  private CompletableFuture<Response> tryOut(Call call, List<Operation> ops, @Nullable Reverting reverting) {
+    DryRun run = configuration.dryRun(call, ops, reverting, foreign, false);
     return call.access().role() == Access.Role.OPERATOR
         ? counted(run)
         : completedFuture(print(run, _ -> {}));

@@ -2,6 +2,7 @@ package dev.tern.input.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tern.node.Feature;
 import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Levels;
@@ -40,7 +41,14 @@ record EarlierAnswers(Configuration configuration, Workers workers) {
                     });
   }
 
-  /**
+  /** The same for a revert, whose operations do not count. */
+CompletableFuture<Optional<Result>> to(Call call, Command.Revert revert) {
+return call.idempotencyKey() == null || !configuration.levels().has(Feature.REVERTS)
+? completedFuture(Optional.empty())
+: ask(call, revert).thenApply(result -> result instanceof Result.Refused(Problem problem) && problem.temporary() ? Optional.empty() : Optional.of(result));
+}
+
+/**
    * A lower feature level saves a request without what it ignores, and remembers it so.
    *
    * @param reused the refusal of the key, which stands unless the change was answered at such a
@@ -80,8 +88,12 @@ record EarlierAnswers(Configuration configuration, Workers workers) {
   }
 
   private CompletableFuture<Result> ask(Call call, Change change) {
+return ask(call, Submitter.command(call, change));
+}
+
+private CompletableFuture<Result> ask(Call call, Command command) {
     return configuration
-        .submit(new Command.Refuse(NONE, Submitter.command(call, change)))
+        .submit(new Command.Refuse(NONE, command))
         .thenApplyAsync(result -> result, workers.bulk(call));
   }
 }

@@ -2,6 +2,7 @@ package dev.tern.input.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.input.trail.PastTrail;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Command;
 import dev.tern.confirm.log.InstalledSpan;
@@ -51,6 +52,7 @@ class AppliedStateTest {
             recent,
             new AuditTrail(
                 dir.resolve("audit"), history, machine::groupTimes, Tuning.DEFAULTS, () -> 0),
+new PastTrail(dir.resolve("past"), Tuning.DEFAULTS, () -> 0, () -> 0),
             _ -> {},
             () -> {},
             meter,

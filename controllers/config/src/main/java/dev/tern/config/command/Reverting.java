@@ -1,0 +1,33 @@
+package dev.tern.config.command;
+
+import dev.tern.config.field.Problem.Code;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.store.Store;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Says that a change puts a tenant back. An input controller has worked its operations out, so they
+ * may set what the caller could not, and they are right only for the state that it saw.
+ *
+ * @param request a hash of what was asked. A retry has the same, though its operations differ
+ * @param stamp the {@link Store#stampOf} the tenant, as they were worked out
+ */
+public record Reverting(String tenant, long request, long stamp) {
+  /** Throws a {@link Refusal} if the tenant has changed since. */
+  public void check(Store store) {
+    if (store.stampOf(tenant) != stamp) {
+      throw new Refusal(
+          Code.OVERTAKEN, "tenant " + tenant + " changed while its revert was worked out; retry");
+    }
+  }
+
+  void write(ByteBuf out) {
+    Wire.writeString(out, tenant);
+    out.writeLong(request).writeLong(stamp);
+  }
+
+  static Reverting read(ByteBuf in) {
+    return new Reverting(Wire.readString(in), in.readLong(), in.readLong());
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tern.config.store;
+
+import dev.tern.config.field.Fields;
+import dev.tern.config.schema.Schema;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.ResourceCodec;
+import dev.tern.model.StoredId;
+import dev.tern.model.StoredIds;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a key stood for just before it was written to. A {@link Rewind} undoes the write with it.
+ *
+ * @param owner its tenant's key. It is the system tenant's for a tenant itself, so that one pass
+ *     finds what every tenant's name stood for
+ * @param resource null if the write created it
+ */
+public record Former(
+    Kind kind, int owner, int key, @Nullable Resource resource, Fields notes, Writer writer) {
+  /** Who wrote to it. */
+  public enum Writer implements StoredId {
+    /** Or a compute service, or Tern itself. */
+    OPERATOR(0),
+    TENANT(1),
+    /** Any number of changes, which this member has skipped. */
+    UNSEEN(2);
+
+    private static final StoredIds<Writer> BY_ID = new StoredIds<>("writer", List.of(values()));
+
+    private final int id;
+
+    Writer(int id) {
+      this.id = id;
+    }
+
+    @Override
+    public int id() {
+      return id;
+    }
+  }
+
+  public static Former of(Resource old, Fields notes, Writer writer) {
+    return new Former(old.kind(), ownerOf(old), old.key(), old, notes, writer);
+  }
+
+  public static Former absent(Resource created, Writer writer) {
+    return new Former(created.kind(), ownerOf(created), created.key(), null, Fields.EMPTY, writer);
+  }
+
+  static int ownerOf(Resource resource) {
+    return resource.kind().inTenant() ? resource.tenant() : Resource.SYSTEM_TENANT;
+  }
+
+  /** Leaves out the owner. The bytes are stored, and the reader must be told their length. */
+  public void write(ByteBuf out) {
+    Wire.writeVarLong(out.writeByte(writer.id()).writeByte(kind.id()), key);
+    if (resource != null) {
+      notes.encode(out);
+      ResourceCodec.write(out, resource);
+    }
+  }
+
+  /** Reads one that takes up the rest of the buffer. */
+  public static Former read(ByteBuf in, int owner) {
+    Writer writer = Writer.BY_ID.read(in);
+    Kind kind = Kind.read(in);
+    int key = Wire.readVarInt(in);
+    Fields notes = in.isReadable() ? Fields.decode(in, Schema.of(kind).fields) : Fields.EMPTY;
+    return new Former(
+        kind, owner, key, in.isReadable() ? ResourceCodec.read(in) : null, notes, writer);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tern.config.store;
+
+import dev.tern.config.field.Fields;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.stream.Position;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out an earlier state from a catalog and the {@link Former}s since, the latest first. It
+ * must get all those of the system tenant, and may get all those of one other. It holds only what
+ * differs between the two states, and belongs to one thread at a time.
+ */
+public final class Rewind {
+  private final Catalog now;
+
+  /** By {@link Store#id}, the earliest so far. */
+  private final Map<Long, Former> then = new HashMap<>();
+
+  /** The same for what has been deleted, as it was when that happened. */
+  private final Map<Long, Former> last = new HashMap<>();
+
+  /** For each interface id, the key of the latest port that had it on a switch. */
+  private final Map<String, Integer> lastPlugged = new HashMap<>();
+
+  public Rewind(Catalog now) {
+    this.now = now;
+  }
+
+  public Catalog now() {
+    return now;
+  }
+
+  public void undo(Former former) {
+    long id = Store.id(former.kind(), former.key());
+    Resource present = now.find(former.kind(), former.key());
+    boolean lives = present != null && Former.ownerOf(present) == former.owner();
+    if (former.resource() != null) {
+      then.put(id, former);
+      if (!lives) {
+        last.putIfAbsent(id, former);
+      }
+    } else {
+      last.remove(id);
+      then.compute(id, (_, _) -> lives ? former : null);
+    }
+    if (former.resource() instanceof Port port && port.binding() != null) {
+      lastPlugged.putIfAbsent(port.ifaceId(), port.key());
+    }
+  }
+
+  /** Goes on with one that began at the group which this has reached. */
+  public void undo(Rewind earlier) {
+    earlier.lastPlugged.forEach(lastPlugged::putIfAbsent);
+    earlier.last.values().forEach(this::undo);
+    earlier.then.values().forEach(this::undo);
+  }
+
+  /** How a resource of the earlier state was when it was deleted, or null if it still exists. */
+  public @Nullable Former lastOf(Resource earlier) {
+    return last.get(Store.id(earlier));
+  }
+
+  /** Whether another of its tenant's ports has had a deleted port's interface since. */
+  public boolean passedOn(Port deleted) {
+    return lastPlugged.getOrDefault(deleted.ifaceId(), deleted.key()) != deleted.key();
+  }
+
+  /** The key that a tenant's name stood for, or {@link Resource#NO_KEY}. */
+  public int tenantCalled(String name) {
+    return earlier(Resource.SYSTEM_TENANT)
+        .filter(each -> each.kind() == Kind.TENANT && each.name().equals(name))
+        .mapToInt(Resource::key)
+        .findAny()
+        .orElse(Resource.NO_KEY);
+  }
+
+  /**
+   * The earlier state of one tenant, with the switches and external networks. For the system tenant
+   * it has every tenant too, but nothing that they own.
+   */
+  public Catalog catalog(long group, int tenant) {
+    boolean system = tenant == Resource.SYSTEM_TENANT;
+    var store = new Store();
+    Stream.concat(
+            earlier(Resource.SYSTEM_TENANT)
+                .filter(each -> system || each.kind() != Kind.TENANT || each.key() == tenant),
+            system ? Stream.empty() : earlier(tenant))
+        .sorted(Comparator.comparing(Resource::kind))
+        .forEach(
+            each -> {
+              Former former = then.get(Store.id(each));
+              store.add(each);
+              store.note(each, former == null ? now.notes(each) : former.notes());
+            });
+    return new Catalog(new Position(now.position().cluster(), group, 0), store);
+  }
+
+  private Stream<Resource> earlier(int owner) {
+    return Stream.concat(
+        ownedBy(owner, now).filter(each -> !then.containsKey(Store.id(each))),
+        then.values().stream()
+            .filter(former -> former.owner() == owner)
+            .map(Former::resource)
+            .filter(Objects::nonNull));
+  }
+
+  private static Stream<Resource> ownedBy(int owner, Catalog catalog) {
+    return owner == Resource.SYSTEM_TENANT
+        ? Stream.of(Kind.values())
+            .filter(kind -> !kind.inTenant())
+            .flatMap(kind -> catalog.all(owner, kind))
+        : catalog.resourcesOf(owner).stream().skip(1);
+  }
+
+  /** Gives what would undo all the changes between two catalogs. It reads the whole of both. */
+  public static void between(Catalog earlier, Catalog later, Consumer<Former> sink) {
+    IntStream tenants =
+        Stream.of(earlier, later)
+            .flatMap(catalog -> catalog.all(Resource.SYSTEM_TENANT, Kind.TENANT))
+            .mapToInt(Resource::key);
+    for (int owner : IntStream.concat(IntStream.of(Resource.SYSTEM_TENANT), tenants).distinct().toArray()) {
+      Map<Long, Resource> left = new HashMap<>();
+      ownedBy(owner, later).forEach(each -> left.put(Store.id(each), each));
+      List<Resource> before = ownedBy(owner, earlier).toList();
+      for (Resource old : before) {
+        Fields notes = earlier.notes(old);
+        if (!old.equals(left.remove(Store.id(old))) || !notes.equals(later.notes(old))) {
+          sink.accept(Former.of(old, notes, Former.Writer.UNSEEN));
+        }
+      }
+      left.values().forEach(created -> sink.accept(Former.absent(created, Former.Writer.UNSEEN)));
+    }
+  }
+}
