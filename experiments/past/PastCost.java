@@ -53,13 +53,13 @@ void main(String[] args) throws Exception {
       }
       machine.apply(0, List.of(new Command.Settle(machine.position().group(), List.of()).encode()));
       writing -= cpu.getCurrentThreadCpuTime();
-      trail.search();
+      trail.search(() -> false);
       writing += cpu.getCurrentThreadCpuTime();
     }
     long reading = -cpu.getCurrentThreadCpuTime();
     var rewind = new Rewind(machine.catalog());
-    trail.search().undo(rewind, first.position().group(), 0);
-    trail.search().undo(rewind, first.position().group(), rewind.tenantCalled("t7"));
+    trail.search(() -> false).undo(rewind, first.position().group(), 0);
+    trail.search(() -> false).undo(rewind, first.position().group(), rewind.tenantCalled("t7"));
     reading += cpu.getCurrentThreadCpuTime();
     long leaping = -cpu.getCurrentThreadCpuTime();
     Rewind.between(first, machine.catalog(), _ -> {});

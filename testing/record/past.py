@@ -1,5 +1,6 @@
 """Reads the past and reverts tenants beside the other traffic, and holds both against the model's states."""
 
+import bisect
 import random
 import time
 from datetime import UTC, datetime
@@ -59,27 +60,26 @@ def revision_at(judge: "Judge", moment: str) -> int | None:
     return 0
 
 
-def founded(judge: "Judge", tenant: str, revision: int) -> int | None:
-    """The revision that last deleted a tenant of that name before the one that exists, or 0."""
-    if ("tenant", None, tenant) not in judge.states[revision].get(tenant, {}):
-        return None
-    ends = (r for r in range(revision, 0, -1) if any(is_deletion(op, tenant) for op in judge.changes[r]["ops"]))
-    return next(ends, 0)
-
-
-def is_deletion(op: dict, tenant: str) -> bool:
-    return op["op"] == "delete" and key_of(op) == ("tenant", None, tenant)
-
-
 def judge_reads(judge: "Judge") -> None:
+    deletions: dict[str, list[int]] = {}
+    for revision, change in enumerate(judge.changes[1:], 1):
+        for op in change["ops"]:
+            if (op["op"], op["kind"]) == ("delete", "tenant"):
+                deletions.setdefault(op["name"], []).append(revision)
+
+    def life(tenant: str, revision: int) -> int | None:
+        """How many tenants had the name before the one that has it, if one does."""
+        exists = ("tenant", None, tenant) in judge.states[revision].get(tenant, {})
+        return bisect.bisect_right(deletions.get(tenant, []), revision) if exists else None
+
     for line in judge.by["past"]:
         if line["status"] not in (200, 404) or (at := revision_at(judge, line["at"])) is None:
             continue
         tenant, by_tenant = line["tenant"], line["who"] != "operator"
-        then = founded(judge, tenant, at)
+        then = life(tenant, at)
         low, high = judge.window(line["t0"], line["t1"])
         # The token was valid throughout, so it is of a tenant that existed at some moment of the call.
-        lives = {founded(judge, tenant, r) for r in (low, high)} if by_tenant else {then}
+        lives = {life(tenant, r) for r in (low, high)} if by_tenant else {then}
         if line["status"] == 404:
             judge.check("the past lacks no tenant", then is None or lives != {then}, line["path"])
             continue

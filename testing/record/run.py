@@ -211,12 +211,13 @@ class Run(Past):
             + [self.reader] * 3
             + [self.prober] * 2
             + [self.operator] * o.operators
-            + [self.repeater, self.token_user, self.historian, self.reverter]
+            + [self.repeater, self.token_user]
             + [self.roller] * o.rollout
         )
+        past = [self.historian, self.reverter]  # They come last, so that the other steps keep their seeds.
         workers = [
             self.loop(step, i)
-            for i, step in enumerate(steps + ([self.faults] + [self.stick] * o.stuck) * (not o.control))
+            for i, step in enumerate(steps + ([self.faults] + [self.stick] * o.stuck) * (not o.control) + past)
         ]
         time.sleep(o.seconds)
         self.stop.set()

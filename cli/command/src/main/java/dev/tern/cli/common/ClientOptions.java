@@ -1,5 +1,6 @@
 package dev.tern.cli.common;
 
+import java.util.Objects;
 import java.util.function.Function;
 import dev.tern.client.UnavailableException;
 import dev.tern.client.RefusedException;
@@ -150,7 +151,7 @@ failure = ifGone(refused);
 }
 }
 for (int i = 0; all.api().size() > 1 && i < all.api().size(); i++) {
-try (var one = new TernClient(all.only(i), ONE_CONTROLLER.plus(serverWait))) {
+try (var one = new TernClient(all.only(i), Objects.requireNonNullElse(patience, ONE_CONTROLLER).plus(serverWait))) {
 return work.apply(one);
 } catch (RefusedException refused) {
 var _ = ifGone(refused);

@@ -116,13 +116,13 @@ public final class PastStates {
             now ->
                 Workers.ifWanted(
                     call,
-                    workers.compiler(call),
+                    workers.recall(call),
                     () -> {
                       if (configuration.accessOf(call.caller()) == null) {
                         throw Access.unknownToken();
                       }
                       try {
-                        return job.run(trail.search(), now);
+                        return job.run(trail.search(call.request().over()::isDone), now);
                       } catch (IOException e) {
                         throw new Refusal(
                             Code.GONE, "this input controller cannot read its past; ask another");

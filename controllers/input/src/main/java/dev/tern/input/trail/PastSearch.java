@@ -1,5 +1,7 @@
 package dev.tern.input.trail;
 
+import java.io.InterruptedIOException;
+import java.util.function.BooleanSupplier;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.store.Rewind;
@@ -29,8 +31,10 @@ public final class PastSearch {
   }
 
   private final List<AuditFile> files;
+private final BooleanSupplier abandoned;
 
-  PastSearch(List<AuditFile> files) {
+  PastSearch(List<AuditFile> files, BooleanSupplier abandoned) {
+this.abandoned = abandoned;
     this.files = files;
   }
 
@@ -93,7 +97,10 @@ public final class PastSearch {
   private long walk(Position now, Moment sought, Visitor visitor) throws IOException {
     long reached = now.group();
     for (AuditFile each : files.reversed()) {
-      try (var file = FileChannel.open(each.path())) {
+      if (abandoned.getAsBoolean()) {
+throw new InterruptedIOException("its caller has left");
+}
+try (var file = FileChannel.open(each.path())) {
         for (PastBlock block : PastBlock.in(file).reversed()) {
           if (block.cluster() != now.cluster() || block.to() < reached) {
             throw before(sought, reached);

@@ -3,6 +3,7 @@ package dev.tern.input.trail;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import java.util.function.BooleanSupplier;
 import dev.tern.config.command.Group;
 import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Former;
@@ -133,10 +134,14 @@ public final class PastTrail implements AutoCloseable {
     }
   }
 
-  /** It has all that was queued before the call, and holds up no writing while it reads. */
-  public synchronized PastSearch search() throws IOException {
+  /**
+ * It has all that was queued before the call, and holds up no writing while it reads.
+ *
+ * @param abandoned ends it early
+ */
+public synchronized PastSearch search(BooleanSupplier abandoned) throws IOException {
     flush();
-    return new PastSearch(AuditFile.in(folder));
+    return new PastSearch(AuditFile.in(folder), abandoned);
   }
 
   private synchronized void flush() {

@@ -59,7 +59,7 @@ class PastTrailTest {
   }
 
   private long read(Moment moment) throws IOException {
-    PastSearch search = trail.search();
+    PastSearch search = trail.search(() -> false);
     long group = search.groupOf(moment, machine.position());
     var rewind = new Rewind(machine.catalog());
     search.undo(rewind, group, Resource.SYSTEM_TENANT);
@@ -170,7 +170,7 @@ class PastTrailTest {
     open(Map.of("past_bytes", 65_536L));
     for (int i = 0; i < 1500; i++) {
       trail.add(apply(0, ", 'labels': {'a': '" + UUID.randomUUID() + "'}"), 0);
-      var _ = trail.search();
+      var _ = trail.search(() -> false);
       long bytes = AuditFile.in(dir).stream().mapToLong(it -> it.path().toFile().length()).sum();
       assertThat(bytes).isLessThanOrEqualTo(65_536);
     }
@@ -183,7 +183,7 @@ class PastTrailTest {
     for (int hour = 1; hour <= 72; hour++) {
       now = TimeUnit.HOURS.toMillis(hour);
       trail.add(apply(now, ""), now);
-      var _ = trail.search();
+      var _ = trail.search(() -> false);
     }
     assertThat(read(new Moment.AtTime(now - TimeUnit.DAYS.toMillis(1)))).isEqualTo(48);
     assertLacks(new Moment.AfterGroup(42), "is before");
