@@ -62,7 +62,8 @@ class Judge:
                 or "idempotency_key" not in change
                 and re.fullmatch(r"keyless-(\d+)", change["ops"][0].get("description") or "")
             )
-            if re.fullmatch(r"r\d+", change.get("idempotency_key", "")):  # Tern works a revert's operations out.
+            if re.fullmatch(r"r\d+", change.get("idempotency_key", "")):
+                change["revert"] = True  # Tern works its operations out.
                 continue
             if not mark:
                 self.check(

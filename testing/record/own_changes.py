@@ -24,7 +24,7 @@ def taken_down(judge: "Judge") -> Iterator[tuple[float, str, str]]:
     for revision, change in enumerate(judge.changes[2:], 2):
         key = key_of(change["ops"][0])
         field = dict(external_network="down_switches", load_balancer="down_members").get(key[0])
-        if field and "request" not in change:
+        if field and "request" not in change and "revert" not in change:
             before, after = (judge.states[r][home(key)] for r in (revision - 1, revision))
             for name in set(after[key][field]) - set(before[key][field]):
                 switch = after["port", key[1], name]["switch"] if key[1] else name

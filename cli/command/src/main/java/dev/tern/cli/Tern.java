@@ -1,10 +1,10 @@
 package dev.tern.cli;
 
-import dev.tern.cli.change.RevertCommand;
 import dev.tern.cli.change.AdoptCommand;
 import dev.tern.cli.change.ApplyCommand;
 import dev.tern.cli.change.DeleteCommand;
 import dev.tern.cli.change.DrainCommand;
+import dev.tern.cli.change.RevertCommand;
 import dev.tern.cli.common.BlankArguments;
 import dev.tern.cli.local.BenchCommand;
 import dev.tern.cli.local.ChaosCommand;
@@ -78,7 +78,7 @@ public final class Tern {
           ApplyCommand.class,
           GetCommand.class,
           DeleteCommand.class,
-RevertCommand.class,
+          RevertCommand.class,
           DrainCommand.class,
           RulesCommand.class,
           TokenCommand.class,

@@ -74,7 +74,8 @@ final class Commands {
       case Command.OnBehalf call -> {
         return onBehalf(call, logged.cameAt);
       }
-      case Command.Conditional _, Command.Revert _,
+      case Command.Conditional _,
+          Command.Revert _,
           Command.Dated _,
           Command.Sparing _,
           Command.Refuse _,

@@ -1,6 +1,5 @@
 package dev.tern.config;
 
-import dev.tern.config.command.Reverting;
 import dev.tern.config.change.AddressUse;
 import dev.tern.config.change.DryRun;
 import dev.tern.config.change.GuestSight;
@@ -16,6 +15,7 @@ import dev.tern.config.command.Levels;
 import dev.tern.config.command.Logged;
 import dev.tern.config.command.Precondition;
 import dev.tern.config.command.Result;
+import dev.tern.config.command.Reverting;
 import dev.tern.config.command.UpPorts;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
@@ -269,12 +269,17 @@ public final class ConfigMachine {
       List<Operation> ops,
       @Nullable Precondition precondition,
       Function<Switch, GuestSight> heard) {
-return dryRun(caller, ops, precondition, null, heard);
-}
+    return dryRun(caller, ops, precondition, null, heard);
+  }
 
-/** The same for what may be a revert. */
-public DryRun dryRun(Caller caller, List<Operation> ops, @Nullable Precondition precondition, @Nullable Reverting reverting, Function<Switch, GuestSight> heard) {
-Access access;
+  /** The same for what may be a revert. */
+  public DryRun dryRun(
+      Caller caller,
+      List<Operation> ops,
+      @Nullable Precondition precondition,
+      @Nullable Reverting reverting,
+      Function<Switch, GuestSight> heard) {
+    Access access;
     State copy;
     synchronized (this) {
       access = state.tokens.authenticate(caller);

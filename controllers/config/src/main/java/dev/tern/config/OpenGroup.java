@@ -1,6 +1,5 @@
 package dev.tern.config;
 
-import dev.tern.config.store.Former;
 import dev.tern.config.change.ChangeOutcome;
 import dev.tern.config.change.NetEffect;
 import dev.tern.config.change.Transaction;
@@ -21,6 +20,7 @@ import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.state.BudgetSpending;
 import dev.tern.config.state.State;
+import dev.tern.config.store.Former;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
@@ -47,7 +47,7 @@ final class OpenGroup implements Transaction.Effects {
   private final List<Integer> revoking = new ArrayList<>(0);
   private final List<TokenAct> tokenActs = new ArrayList<>();
   private final List<Former> formers;
-private final NetEffect effect;
+  private final NetEffect effect;
   private final ArrayBuf savedBytes;
   private final SavedForm saved;
   private final Heirs heirs;
@@ -60,7 +60,7 @@ private final NetEffect effect;
   /** The count of commands is only for making room. */
   OpenGroup(State state, long timeMillis, int commands) {
     effect = new NetEffect(commands);
-formers = new ArrayList<>(commands);
+    formers = new ArrayList<>(commands);
     savedBytes = ArrayBuf.empty(USUAL_SAVED_BYTES * commands);
     saved = new SavedForm(savedBytes, timeMillis);
     this.state = state;
@@ -79,9 +79,9 @@ formers = new ArrayList<>(commands);
             state.store, state.position.cluster(), access, change.ops().getFirst());
       }
       if (logged != null && logged.reverting != null) {
-transaction.reverts(logged.reverting);
-}
-transaction.room = room;
+        transaction.reverts(logged.reverting);
+      }
+      transaction.room = room;
       transaction.sparing = logged == null ? null : logged.spared;
       taken = transaction.run(change.ops());
     } catch (Refusal refusal) {
@@ -104,7 +104,7 @@ transaction.room = room;
     state.revision++;
     try {
       transaction.commit(this);
-transaction.addFormers(formers);
+      transaction.addFormers(formers);
       heirs.succeed();
       boolean asSent = taken.equals(change.ops());
       add(
@@ -118,8 +118,10 @@ transaction.addFormers(formers);
     }
     cost = transaction.cost(change.ops(), ticket, answers.getLast());
     transaction.forEachRoundEnded(this::renewTenures);
-// A kept answer is read with the retry's operations, and those of a revert are others.
-return logged != null && logged.reverting != null ? answers.getLast().withoutResources() : answers.getLast();
+    // A kept answer is read with the retry's operations, and those of a revert are others.
+    return logged != null && logged.reverting != null
+        ? answers.getLast().withoutResources()
+        : answers.getLast();
   }
 
   /**
@@ -184,7 +186,7 @@ return logged != null && logged.reverting != null ? answers.getLast().withoutRes
 
   void replace(Resource old, Resource now) {
     formers.add(Former.of(old, state.store.notes(old), Former.Writer.OPERATOR));
-state.store.remove(old);
+    state.store.remove(old);
     state.store.add(now);
     rewrote(now);
   }
@@ -245,6 +247,8 @@ state.store.remove(old);
         altered,
         revoking,
         records,
-        encoded, tokenActs, formers);
+        encoded,
+        tokenActs,
+        formers);
   }
 }

@@ -114,7 +114,8 @@ class RevertPlanTest {
     return apply(revert(caller, false, null));
   }
 
-  private static Map<ResourceName, JsonNode> shown(Catalog catalog, String name, String... without) {
+  private static Map<ResourceName, JsonNode> shown(
+      Catalog catalog, String name, String... without) {
     Resource tenant = catalog.find(ResourceName.ofTenant(name));
     Stream<Resource> all =
         name.isEmpty()

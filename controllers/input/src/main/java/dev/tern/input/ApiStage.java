@@ -1,7 +1,5 @@
 package dev.tern.input;
 
-import dev.tern.input.write.RevertRoutes;
-import dev.tern.input.replica.PastStates;
 import dev.tern.confirm.Installs;
 import dev.tern.input.api.Api;
 import dev.tern.input.event.EventRoutes;
@@ -16,6 +14,7 @@ import dev.tern.input.http.Routes;
 import dev.tern.input.http.StartupQueue;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
+import dev.tern.input.replica.PastStates;
 import dev.tern.input.rollout.RolloutRoutes;
 import dev.tern.input.route.AuditRoutes;
 import dev.tern.input.route.ForgetRoutes;
@@ -29,6 +28,7 @@ import dev.tern.input.status.StatusRoutes;
 import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.PortStates;
 import dev.tern.input.write.ChangeRoutes;
+import dev.tern.input.write.RevertRoutes;
 import dev.tern.node.Member.Service;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
@@ -52,7 +52,8 @@ final class ApiStage {
     Workers workers = setup.workers();
     var startupQueue = new StartupQueue(links.installsLoop, links.log::ready, monitor::allServed);
 
-    var changes = new ChangeRoutes(
+    var changes =
+        new ChangeRoutes(
             configuration,
             waits,
             ports,
@@ -62,10 +63,10 @@ final class ApiStage {
             duties.settler,
             applied.timeline,
             workers);
-changes.addTo(routes);
-var past = new PastStates(configuration, applied.past, workers);
-new RevertRoutes(changes, past).addTo(routes);
-new ResourceRoutes(configuration, past, installs, ports, workers).addTo(routes);
+    changes.addTo(routes);
+    var past = new PastStates(configuration, applied.past, workers);
+    new RevertRoutes(changes, past).addTo(routes);
+    new ResourceRoutes(configuration, past, installs, ports, workers).addTo(routes);
     new GroupRoutes(configuration, history, waits, workers).addTo(routes);
     var followers =
         new Followers(

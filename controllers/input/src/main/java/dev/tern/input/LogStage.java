@@ -1,6 +1,5 @@
 package dev.tern.input;
 
-import dev.tern.input.trail.PastTrail;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Budget;
 import dev.tern.config.command.Command;
@@ -17,6 +16,7 @@ import dev.tern.input.publish.GroupPublisher;
 import dev.tern.input.replica.AppliedState;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.trail.AuditTrail;
+import dev.tern.input.trail.PastTrail;
 import dev.tern.input.waits.GroupNews;
 import dev.tern.input.waits.InstallSampler;
 
@@ -26,7 +26,7 @@ final class LogStage {
   final GroupPublisher publisher;
   final Admission admission;
   final AuditTrail trail;
-final PastTrail past;
+  final PastTrail past;
   final FinishedMigrations migrations;
   final DownMembers downMembers;
   final AppliedState state;
@@ -55,8 +55,13 @@ final PastTrail past;
             machine::groupTimes,
             setup.tuning(),
             System::currentTimeMillis);
-    past = new PastTrail(setup.data().resolve("past"), setup.tuning(), System::currentTimeMillis, System::nanoTime);
-migrations = new FinishedMigrations(links.installsLoop::nanoTime);
+    past =
+        new PastTrail(
+            setup.data().resolve("past"),
+            setup.tuning(),
+            System::currentTimeMillis,
+            System::nanoTime);
+    migrations = new FinishedMigrations(links.installsLoop::nanoTime);
     downMembers = new DownMembers(machine, installs, setup.host().newLoop("balancers"));
     var sampler = new InstallSampler(installs, timeline, links.log::ready);
     var news = new GroupNews(installs, history);
@@ -67,7 +72,9 @@ migrations = new FinishedMigrations(links.installsLoop::nanoTime);
             links.log::leads,
             history,
             new RecentGroups(setup.data().resolve("recent"), history, machine::upPorts),
-            trail, past, sampler.andThen(migrations).andThen(news::applied).andThen(downMembers),
+            trail,
+            past,
+            sampler.andThen(migrations).andThen(news::applied).andThen(downMembers),
             () -> {
               news.skipped();
               downMembers.reload();
@@ -86,8 +93,8 @@ migrations = new FinishedMigrations(links.installsLoop::nanoTime);
     setup.atClose().accept(links.log::close);
     trail.start();
     setup.atClose().accept(trail::close);
-past.start();
-setup.atClose().accept(past::close);
+    past.start();
+    setup.atClose().accept(past::close);
   }
 
   /** Below a command's level, admission does without it. */

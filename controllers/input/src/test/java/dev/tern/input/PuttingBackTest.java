@@ -148,7 +148,8 @@ class PuttingBackTest {
   @Test
   void aMomentThatCannotBeReadSaysWhy() {
     long group = furnish("timed", 1);
-    String time = operator.get("/v1/groups?from=" + group).ok().at("/groups/0/changes/0/time").asString();
+    String time =
+        operator.get("/v1/groups?from=" + group).ok().at("/groups/0/changes/0/time").asString();
     assertThat(ports(operator, "timed", "?at=" + time)).hasSize(1);
     for (String blurred : List.of("soon", "-1", Instant.now().plusSeconds(3600).toString())) {
       operator.get("/v1/tenants?at=" + blurred).expect(400);
@@ -168,7 +169,12 @@ class PuttingBackTest {
     List<ObjectNode> before = ports(inputs.api(away), "away", "");
     furnishMuch("before");
     inputs.stop(away);
-    long skipped = operator.send("PATCH", "/v1/tenants/away/ports/p0", "{'enabled': false}").ok().get("group").asLong();
+    long skipped =
+        operator
+            .send("PATCH", "/v1/tenants/away/ports/p0", "{'enabled': false}")
+            .ok()
+            .get("group")
+            .asLong();
     furnishMuch("during");
     inputs.startAgain(away, dir.resolve(inputs.cluster().inputs().get(away).name()));
     assertThat(Waiting.until(Duration.ofSeconds(60), inputs.controller(away)::ready)).isTrue();

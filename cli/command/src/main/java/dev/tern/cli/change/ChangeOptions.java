@@ -1,6 +1,5 @@
 package dev.tern.cli.change;
 
-import java.util.function.Function;
 import dev.tern.cli.common.ClientOptions;
 import dev.tern.cli.common.OutputOptions;
 import dev.tern.cli.common.ResourceFinder;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -92,26 +92,27 @@ public final class ChangeOptions {
   }
 
   <T> T whereKept(Function<TernClient, T> work) {
-return client.whereKept(waits() ? timeout : Duration.ZERO, work);
-}
+    return client.whereKept(waits() ? timeout : Duration.ZERO, work);
+  }
 
-/** HTTP would carry every other character as '?', so that different keys became one. */
-static void checkKey(@Nullable String key) {
-if (key != null && !key.matches("[ -~]+")) {
-throw new IllegalArgumentException("--idempotency-key is empty, or is not ASCII");
-}
-}
+  /** HTTP would carry every other character as '?', so that different keys became one. */
+  static void checkKey(@Nullable String key) {
+    if (key != null && !key.matches("[ -~]+")) {
+      throw new IllegalArgumentException("--idempotency-key is empty, or is not ASCII");
+    }
+  }
 
-JsonNode submit(TernClient api, List<?> ops) {
+  JsonNode submit(TernClient api, List<?> ops) {
     return submit(api, ops, null);
   }
 
   JsonNode submit(TernClient api, List<?> ops, @Nullable String key) {
-return submit(api, "/v1/changes?", Map.of("ops", ops), ops, key);
-}
+    return submit(api, "/v1/changes?", Map.of("ops", ops), ops, key);
+  }
 
-/** The same for any call that makes a change. Its path must be ready for more parameters. */
-JsonNode submit(TernClient api, String path, @Nullable Object body, List<?> ops, @Nullable String key) {
+  /** The same for any call that makes a change. Its path must be ready for more parameters. */
+  JsonNode submit(
+      TernClient api, String path, @Nullable Object body, List<?> ops, @Nullable String key) {
     String query =
         dryRun
             ? "dry_run=true"
@@ -119,9 +120,10 @@ JsonNode submit(TernClient api, String path, @Nullable Object body, List<?> ops,
     String sentKey = key == null ? UUID.randomUUID().toString() : key;
     BiFunction<String, Predicate<Answer>, Answer> request =
         (more, unkept) ->
-            
-// One input controller may lack a past from which another is saving the change.
-api.send("POST", path + query + more, body, sentKey, unkept.or(it -> it.status() == 410));
+
+            // One input controller may lack a past from which another is saving the change.
+            api.send(
+                "POST", path + query + more, body, sentKey, unkept.or(it -> it.status() == 410));
     if (dryRun) {
       JsonNode answer = request.apply("", _ -> false).orThrow().json();
       JsonNode cut = answer.at("/dry_run/cuts_off");

@@ -83,7 +83,9 @@ public final class RevertCommand implements Callable<Integer> {
           JsonNode answer = change.submit(api, path, null, List.of(), sentKey);
           for (JsonNode each : answer.path("not_restored")) {
             output.warn(
-                ResourceFinder.nameOf(each) + " is not as it was: " + each.path("cause").asString());
+                ResourceFinder.nameOf(each)
+                    + " is not as it was: "
+                    + each.path("cause").asString());
           }
           return change.dryRun
               ? preview(api, moment, answer)

@@ -1,12 +1,10 @@
 package dev.tern.cli.common;
 
-import java.util.Objects;
-import java.util.function.Function;
-import dev.tern.client.UnavailableException;
-import dev.tern.client.RefusedException;
 import dev.tern.client.ApiAccess;
 import dev.tern.client.Patience;
+import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
+import dev.tern.client.UnavailableException;
 import dev.tern.daemon.Converters;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -14,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Spec;
  */
 public final class ClientOptions {
   private static final Duration ONE_CONTROLLER = Duration.ofSeconds(5);
-private static final Duration NOTICE_AFTER = Duration.ofSeconds(2);
+  private static final Duration NOTICE_AFTER = Duration.ofSeconds(2);
   private static final Duration NOTICE_EVERY = Duration.ofSeconds(5);
 
   @Mixin public DirOption dir = new DirOption();
@@ -136,42 +136,44 @@ private static final Duration NOTICE_AFTER = Duration.ofSeconds(2);
   }
 
   /**
- * Runs work that needs the past. Each input controller keeps its own, so after a 410 the work runs
- * again at each of them in turn.
- */
-public <T> T whereKept(Duration serverWait, Function<TernClient, T> work) {
-RuntimeException failure;
-ApiAccess all;
-try (TernClient any = connect(serverWait)) {
-all = any.access();
-try {
-return work.apply(any);
-} catch (RefusedException refused) {
-failure = ifGone(refused);
-}
-}
-for (int i = 0; all.api().size() > 1 && i < all.api().size(); i++) {
-try (var one = new TernClient(all.only(i), Objects.requireNonNullElse(patience, ONE_CONTROLLER).plus(serverWait))) {
-return work.apply(one);
-} catch (RefusedException refused) {
-var _ = ifGone(refused);
-} catch (UnavailableException away) {
-if (away.outcomeUnknown()) {
-throw away;
-}
-}
-}
-throw failure;
-}
+   * Runs work that needs the past. Each input controller keeps its own, so after a 410 the work
+   * runs again at each of them in turn.
+   */
+  public <T> T whereKept(Duration serverWait, Function<TernClient, T> work) {
+    RuntimeException failure;
+    ApiAccess all;
+    try (TernClient any = connect(serverWait)) {
+      all = any.access();
+      try {
+        return work.apply(any);
+      } catch (RefusedException refused) {
+        failure = ifGone(refused);
+      }
+    }
+    for (int i = 0; all.api().size() > 1 && i < all.api().size(); i++) {
+      try (var one =
+          new TernClient(
+              all.only(i), Objects.requireNonNullElse(patience, ONE_CONTROLLER).plus(serverWait))) {
+        return work.apply(one);
+      } catch (RefusedException refused) {
+        var _ = ifGone(refused);
+      } catch (UnavailableException away) {
+        if (away.outcomeUnknown()) {
+          throw away;
+        }
+      }
+    }
+    throw failure;
+  }
 
-private static RefusedException ifGone(RefusedException refused) {
-if (refused.status() != 410) {
-throw refused;
-}
-return refused;
-}
+  private static RefusedException ifGone(RefusedException refused) {
+    if (refused.status() != 410) {
+      throw refused;
+    }
+    return refused;
+  }
 
-/** Says now and then that the command is waiting, however many of its calls are. */
+  /** Says now and then that the command is waiting, however many of its calls are. */
   private synchronized void show(Patience.Wait wait) {
     if (wait.soFar().compareTo(NOTICE_AFTER) >= 0 && System.nanoTime() - nextNoticeNanos >= 0) {
       nextNoticeNanos = System.nanoTime() + NOTICE_EVERY.toNanos();

@@ -107,21 +107,22 @@ public record ResourceFinder(TernClient client, String filter, @Nullable String 
   public ResourceFinder where(String parameter, @Nullable String value) {
     return value == null
         ? this
-        : new ResourceFinder(client, filter + parameter + "=" + TernClient.escape(value) + "&", at); }
+        : new ResourceFinder(client, filter + parameter + "=" + TernClient.escape(value) + "&", at);
+  }
 
-public ResourceFinder unfiltered() {
-return new ResourceFinder(client, "", at);
-}
+  public ResourceFinder unfiltered() {
+    return new ResourceFinder(client, "", at);
+  }
 
   public List<JsonNode> list(Kind kind, String tenant) {
     return pages(KindName.path(kind, tenant) + "?");
   }
 
   /** All tenants' resources of a kind. Nothing if the token is a tenant's, or for the past. */
-public Optional<List<JsonNode>> listEverywhere(Kind kind) {
-if (at != null) {
-return Optional.empty();
-}
+  public Optional<List<JsonNode>> listEverywhere(Kind kind) {
+    if (at != null) {
+      return Optional.empty();
+    }
     try {
       return Optional.of(pages("/v1/resources?kind=" + kind + "&"));
     } catch (RefusedException refused) {

@@ -1,6 +1,5 @@
 package dev.tern.cli.read;
 
-import dev.tern.cli.common.TypedTime;
 import dev.tern.cli.change.ChangeOptions;
 import dev.tern.cli.common.ClientOptions;
 import dev.tern.cli.common.KindName;
@@ -9,7 +8,7 @@ import dev.tern.cli.common.Parallel;
 import dev.tern.cli.common.ResourceFinder;
 import dev.tern.cli.common.ResourceTables;
 import dev.tern.cli.common.TenantOption;
-import dev.tern.client.TernClient;
+import dev.tern.cli.common.TypedTime;
 import dev.tern.config.field.ResourceName;
 import dev.tern.daemon.ExitCode;
 import dev.tern.model.Kind;
@@ -41,7 +40,7 @@ import tools.jackson.databind.JsonNode;
       "  tern get ports -l app=shop --subnet web",
       "  tern get subnet shop/web -o yaml",
       "  tern get ports -t shop --at 2h",
-"  tern get all -t shop -o yaml > shop.yaml"
+      "  tern get all -t shop -o yaml > shop.yaml"
     })
 public final class GetCommand implements Callable<Integer> {
   @Parameters(
@@ -85,10 +84,13 @@ public final class GetCommand implements Callable<Integer> {
       description = "Only the port with this iface_id.")
   @Nullable String ifaceId;
 
-  @Option(names = "--at", paramLabel = "GROUP|TIME", description = "As they were then. " + TypedTime.MOMENT)
-@Nullable String at;
+  @Option(
+      names = "--at",
+      paramLabel = "GROUP|TIME",
+      description = "As they were then. " + TypedTime.MOMENT)
+  @Nullable String at;
 
-@Option(
+  @Option(
       names = "--wait-up",
       description = "Wait until the named ports are plugged in and have their rules.")
   boolean awaitUp;
@@ -122,39 +124,41 @@ public final class GetCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--wait-up goes with 'get port' and names");
     }
     if (awaitUp && at != null) {
-throw new IllegalArgumentException("give --at or --wait-up, not both");
-}
-String moment = at == null ? null : TypedTime.moment("--at", at);
-return client.whereKept(awaitUp ? timeout : Duration.ZERO, api -> show(new ResourceFinder(api, "", moment), kind, all));
-}
+      throw new IllegalArgumentException("give --at or --wait-up, not both");
+    }
+    String moment = at == null ? null : TypedTime.moment("--at", at);
+    return client.whereKept(
+        awaitUp ? timeout : Duration.ZERO,
+        api -> show(new ResourceFinder(api, "", moment), kind, all));
+  }
 
-private int show(ResourceFinder finder, Kind kind, boolean all) {
-long deadline = System.nanoTime() + timeout.toNanos();
-ResourceFinder catalog = finder
-              .where("label", labels.isEmpty() ? null : String.join(",", labels))
-              .where("subnet", subnet)
-              .where("ip", ip)
-              .where("mac", mac)
-              .where("iface_id", ifaceId);
-      List<JsonNode> found =
-          all
-              ? everything(catalog)
-              : names.isEmpty()
-                  ? list(catalog, kind)
-                  : Parallel.map(
-                      names,
-                      name -> get(catalog, catalog.resolve(kind, name, tenant.name), deadline));
-      output.print(
-          names.size() == 1 ? found.getFirst() : Map.of("items", found),
-          out -> {
-            if (found.isEmpty()) {
-              output.err().println("No " + kind.collection().replace('-', ' ') + ".");
-            }
-            ResourceTables.print(out, found);
-          });
-      return !awaitUp || found.stream().allMatch(ChangeOptions::knownUp)
-          ? 0
-          : ExitCode.NOT_INSTALLED; }
+  private int show(ResourceFinder finder, Kind kind, boolean all) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    ResourceFinder catalog =
+        finder
+            .where("label", labels.isEmpty() ? null : String.join(",", labels))
+            .where("subnet", subnet)
+            .where("ip", ip)
+            .where("mac", mac)
+            .where("iface_id", ifaceId);
+    List<JsonNode> found =
+        all
+            ? everything(catalog)
+            : names.isEmpty()
+                ? list(catalog, kind)
+                : Parallel.map(
+                    names,
+                    name -> get(catalog, catalog.resolve(kind, name, tenant.name), deadline));
+    output.print(
+        names.size() == 1 ? found.getFirst() : Map.of("items", found),
+        out -> {
+          if (found.isEmpty()) {
+            output.err().println("No " + kind.collection().replace('-', ' ') + ".");
+          }
+          ResourceTables.print(out, found);
+        });
+    return !awaitUp || found.stream().allMatch(ChangeOptions::knownUp) ? 0 : ExitCode.NOT_INSTALLED;
+  }
 
   private JsonNode get(ResourceFinder catalog, ResourceName name, long deadline) {
     long millis = Math.max(0, Duration.ofNanos(deadline - System.nanoTime()).toMillis());
@@ -163,9 +167,12 @@ ResourceFinder catalog = finder
 
   private List<JsonNode> list(ResourceFinder catalog, Kind kind) {
     if (switchName != null && at != null) {
-String wanted = ResourceFinder.composed(catalog.get(ResourceName.ofSwitch(switchName)).path("name"));
-return owned(catalog, kind).stream().filter(port -> wanted.equals(port.path("switch").asString(""))).toList();
-} else if (switchName != null) {
+      String wanted =
+          ResourceFinder.composed(catalog.get(ResourceName.ofSwitch(switchName)).path("name"));
+      return owned(catalog, kind).stream()
+          .filter(port -> wanted.equals(port.path("switch").asString("")))
+          .toList();
+    } else if (switchName != null) {
       return catalog.portsOn(switchName).stream()
           .filter(port -> tenant.name == null || tenant.name.equals(port.path("tenant").asString()))
           .toList();

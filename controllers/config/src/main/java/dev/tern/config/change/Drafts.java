@@ -96,10 +96,11 @@ public final class Drafts {
   private @Nullable NameRoom names;
   private @Nullable SubnetMove move;
   private BudgetSpending.@Nullable Tab tab;
-  /** Whether a {@link RevertPlan} has made the operations, which are then as an operator's. */
-boolean planned;
 
-private boolean lone;
+  /** Whether a {@link RevertPlan} has made the operations, which are then as an operator's. */
+  boolean planned;
+
+  private boolean lone;
   private boolean failover;
   private List<Operation> taken = List.of();
   private List<Operation> adoptions = List.of();
@@ -130,10 +131,10 @@ private boolean lone;
     for (Operation op : ops) {
       try {
         if (planned) {
-access.checkRead(op.target());
-} else {
-access.checkWrite(op);
-}
+          access.checkRead(op.target());
+        } else {
+          access.checkWrite(op);
+        }
         taken.add(adoptsOnlyTombstones(op) ? op : take(op, taken.size()));
       } catch (Refusal refusal) {
         throw refusal.at(taken.size(), op.target());

@@ -1,9 +1,9 @@
 package dev.tern.config.change;
 
-import dev.tern.config.command.Reverting;
 import dev.tern.config.command.Altered;
 import dev.tern.config.command.Precondition;
 import dev.tern.config.command.Result;
+import dev.tern.config.command.Reverting;
 import dev.tern.config.command.Spared;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
@@ -49,7 +49,8 @@ public record DryRun(
       State copy,
       Access access,
       List<Operation> ops,
-      @Nullable Precondition precondition, @Nullable Reverting reverting,
+      @Nullable Precondition precondition,
+      @Nullable Reverting reverting,
       Function<Switch, GuestSight> heard) {
     Store before = copy.store.copy();
     if (precondition != null) {
@@ -57,9 +58,9 @@ public record DryRun(
     }
     Transaction transaction = Transaction.begin(copy, access, ops, 0);
     if (reverting != null) {
-transaction.reverts(reverting);
-}
-IntFunction<GuestSight> sights =
+      transaction.reverts(reverting);
+    }
+    IntFunction<GuestSight> sights =
         key -> {
           GuestSight sight =
               before.find(Kind.SWITCH, key) instanceof Switch node

@@ -119,7 +119,8 @@ public final class RevertPlan {
       Fields latest = present == null ? lastFields(old, name) : has;
       Fields restrained = restrained(wanted, latest, old.kind());
       if (!restrained.equals(wanted)) {
-        shortfalls.add(new Shortfall(name, "its quota, lock or limits stay as an operator left them"));
+        shortfalls.add(
+            new Shortfall(name, "its quota, lock or limits stay as an operator left them"));
       }
       wanted = old instanceof Port port ? placed(name, port, restrained, latest) : restrained;
     }
@@ -193,8 +194,7 @@ public final class RevertPlan {
     Former last = Objects.requireNonNull(rewind.lastOf(old));
     if (last.writer() == Former.Writer.UNSEEN) {
       throw new Refusal(
-          Code.GONE,
-          "this input controller was away when " + name + " was deleted; ask another");
+          Code.GONE, "this input controller was away when " + name + " was deleted; ask another");
     }
     var stillThere =
         new Resources() {

@@ -1,11 +1,10 @@
 package dev.tern.config.change;
 
-import dev.tern.config.command.Reverting;
-import dev.tern.config.store.Former;
 import dev.tern.config.command.AnswerSpace;
 import dev.tern.config.command.Cost;
 import dev.tern.config.command.Levels;
 import dev.tern.config.command.Result;
+import dev.tern.config.command.Reverting;
 import dev.tern.config.command.Spared;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
@@ -22,6 +21,7 @@ import dev.tern.config.schema.Written;
 import dev.tern.config.state.BudgetSpending;
 import dev.tern.config.state.State;
 import dev.tern.config.store.Draft;
+import dev.tern.config.store.Former;
 import dev.tern.config.store.NameRoom;
 import dev.tern.config.store.Notes;
 import dev.tern.config.store.Store;
@@ -108,13 +108,13 @@ public final class Transaction {
   }
 
   /** Call before {@link #run}, if the change is a revert. It may throw a {@link Refusal}. */
-public void reverts(Reverting reverting) {
-access.checkRead(ResourceName.ofTenant(reverting.tenant()));
-reverting.check(store);
-drafts.planned = true;
-}
+  public void reverts(Reverting reverting) {
+    access.checkRead(ResourceName.ofTenant(reverting.tenant()));
+    reverting.check(store);
+    drafts.planned = true;
+  }
 
-/**
+  /**
    * Puts the change's end state in the store.
    *
    * @return the operations as an operator would have to write them
@@ -314,22 +314,22 @@ drafts.planned = true;
   }
 
   /** Adds what would undo the change. It copies and encodes nothing. */
-public void addFormers(List<Former> formers) {
-var writer = access.isOperator() ? Former.Writer.OPERATOR : Former.Writer.TENANT;
-for (Draft draft : drafts.all()) {
-if (draft.before != null && !draft.before.equals(draft.after)) {
-formers.add(Former.of(draft.before, draft.notesBefore, writer));
-}
-if (draft.after != null && draft.continued() == null) {
-formers.add(Former.absent(draft.after, writer));
-}
-}
-if (carried != null && !carried.rewritten().isEmpty()) {
-carried.forEach((old, _) -> formers.add(Former.of(old, store.notes(old), writer)));
-}
-}
+  public void addFormers(List<Former> formers) {
+    var writer = access.isOperator() ? Former.Writer.OPERATOR : Former.Writer.TENANT;
+    for (Draft draft : drafts.all()) {
+      if (draft.before != null && !draft.before.equals(draft.after)) {
+        formers.add(Former.of(draft.before, draft.notesBefore, writer));
+      }
+      if (draft.after != null && draft.continued() == null) {
+        formers.add(Former.absent(draft.after, writer));
+      }
+    }
+    if (carried != null && !carried.rewritten().isEmpty()) {
+      carried.forEach((old, _) -> formers.add(Former.of(old, store.notes(old), writer)));
+    }
+  }
 
-/** Receives what a change did. */
+  /** Receives what a change did. */
   public interface Effects {
     void deleted(Resource resource);
 

@@ -54,8 +54,7 @@ final class AnswerCodec {
    * answer.
    */
   static Result writeAbridged(ByteBuf out, Result.Accepted whole, int length) {
-    var rest =
-        whole.withoutResources();
+    var rest = whole.withoutResources();
     Wire.writeVarLong(out.writeByte(ABRIDGED), length);
     write(out, List.of(), rest, Long.MAX_VALUE);
     return rest;

@@ -59,17 +59,17 @@ public sealed interface Command {
   }
 
   /** Applies a change that puts a tenant back. Its answer has no resources. */
-record Revert(Reverting reverting, Submit submit) implements Command {
-static final byte TYPE = 96;
+  record Revert(Reverting reverting, Submit submit) implements Command {
+    static final byte TYPE = 96;
 
-@Override
-public void require(Levels levels) {
-levels.require(FeatureLevel.STEADY);
-submit.require(levels);
-}
-}
+    @Override
+    public void require(Levels levels) {
+      levels.require(FeatureLevel.STEADY);
+      submit.require(levels);
+    }
+  }
 
-/**
+  /**
    * Applies a change, unless it would {@code cut off} a running guest.
    *
    * @param change a {@link Submit}, a {@link Conditional} or a {@link Revert}
@@ -391,10 +391,10 @@ submit.require(levels);
               out.writeBytes(submit.encode());
             }
             case Revert(Reverting reverting, Submit submit) -> {
-reverting.write(out.writeByte(Revert.TYPE));
-out.writeBytes(submit.encode());
-}
-case Sparing(Command change, boolean onlyEnabled) ->
+              reverting.write(out.writeByte(Revert.TYPE));
+              out.writeBytes(submit.encode());
+            }
+            case Sparing(Command change, boolean onlyEnabled) ->
                 out.writeByte(onlyEnabled ? Sparing.ENABLED_TYPE : Sparing.TYPE)
                     .writeBytes(change.encode());
             case Dated(long clock, Command request) ->
@@ -507,7 +507,7 @@ case Sparing(Command change, boolean onlyEnabled) ->
       case Conditional.TYPE ->
           new Conditional(Precondition.read(in), (Submit) decode(ByteBufUtil.getBytes(in)));
       case Revert.TYPE -> new Revert(Reverting.read(in), (Submit) decode(ByteBufUtil.getBytes(in)));
-case Refuse.TYPE -> new Refuse(AnswerCodec.readProblem(in), decode(ByteBufUtil.getBytes(in)));
+      case Refuse.TYPE -> new Refuse(AnswerCodec.readProblem(in), decode(ByteBufUtil.getBytes(in)));
       default ->
           throw new ProtocolException(
               "the log holds a command of type " + type + ", which needs a newer version of Tern");

@@ -1,7 +1,7 @@
 package dev.tern.config.command;
 
-import dev.tern.config.store.Former;
 import dev.tern.config.schema.Access;
+import dev.tern.config.store.Former;
 import dev.tern.model.ConfigRecord;
 import dev.tern.stream.Position;
 import java.util.List;
@@ -30,4 +30,5 @@ public record Group(
     List<Integer> revoking,
     List<ConfigRecord> records,
     List<byte[]> encoded,
-    List<TokenAct> tokenActs, List<Former> formers) {}
+    List<TokenAct> tokenActs,
+    List<Former> formers) {}

@@ -20,7 +20,7 @@ public final class Logged {
   public final Command command;
 
   public final @Nullable Precondition precondition;
-public final @Nullable Reverting reverting;
+  public final @Nullable Reverting reverting;
 
   /** What the change is to be refused with, untried. */
   public final @Nullable Problem refusal;
@@ -69,7 +69,7 @@ public final @Nullable Reverting reverting;
             ? 0
             : Digests.HASH.hashBytesToLong(bytes, from, in.readerIndex() - from);
     reverting = bytes[from] == Command.Revert.TYPE ? Reverting.read(in.skipBytes(1)) : null;
-Caller caller = Command.readSubmitter(in);
+    Caller caller = Command.readSubmitter(in);
     changeFrom = in.readerIndex();
     List<Operation> ops = caller == null ? List.of() : Wire.readList(in, Operation::decode);
     opsUntil = in.readerIndex();
@@ -87,7 +87,9 @@ Caller caller = Command.readSubmitter(in);
     }
     if (!caller.equals(keyed)) {
       long ops = Digests.HASH.hashBytesToLong(bytes, changeFrom, opsUntil - changeFrom);
-      key = Answers.Key.of(caller, text, reverting == null ? ops ^ preconditionHash : reverting.request());
+      key =
+          Answers.Key.of(
+              caller, text, reverting == null ? ops ^ preconditionHash : reverting.request());
       keyed = caller;
     }
     return key;

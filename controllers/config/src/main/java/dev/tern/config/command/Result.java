@@ -38,10 +38,10 @@ public sealed interface Result {
     }
 
     public Accepted withoutResources() {
-return new Accepted(group, List.of(), tenants, switches, effective, revokes);
-}
+      return new Accepted(group, List.of(), tenants, switches, effective, revokes);
+    }
 
-Accepted asEffective(boolean takesAway) {
+    Accepted asEffective(boolean takesAway) {
       return new Accepted(group, resources, tenants, switches, true, takesAway);
     }
   }

@@ -225,11 +225,11 @@ public final class Fields {
   }
 
   /** These fields, and a null for each that only the others have. */
-public Fields inPlaceOf(Fields others) {
-return new Fields(of == null ? others.of : of, set, others.set & ~set, values);
-}
+  public Fields inPlaceOf(Fields others) {
+    return new Fields(of == null ? others.of : of, set, others.set & ~set, values);
+  }
 
-public Fields withChanges(Fields changes) {
+  public Fields withChanges(Fields changes) {
     return overlaid(changes, false);
   }
 

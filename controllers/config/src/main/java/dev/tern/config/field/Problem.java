@@ -60,16 +60,16 @@ public record Problem(
     /** It needs a higher feature level than the cluster has reached. */
     UPGRADING(409, "The upgrade is not finished"),
     /** This member does not have the time that was asked for. Another may. */
-GONE(410, "Not in the history"),
-REVISION(412, "Revision does not match"),
+    GONE(410, "Not in the history"),
+    REVISION(412, "Revision does not match"),
     TOO_LARGE(413, "Past a size limit"),
     QUOTA(413, "Past a quota"),
     OVERLOADED(429, "Overloaded"),
     /** A fault in Tern. Nothing was applied, and the input controllers have logged the cause. */
     INTERNAL(500, "Internal error"),
     LATE(503, "Delayed for too long"),
-/** A revert was worked out for a state that another change has just replaced. */
-OVERTAKEN(503, "The tenant keeps changing"),
+    /** A revert was worked out for a state that another change has just replaced. */
+    OVERTAKEN(503, "The tenant keeps changing"),
     /** A number cannot be reused until a {@code Command.Settle} covers its release. */
     UNSETTLED(503, "Waiting for a switch to catch up");
 
@@ -93,7 +93,10 @@ OVERTAKEN(503, "The tenant keeps changing"),
 
   /** Whether the same request may succeed later, so that its idempotency key must stay unused. */
   public boolean temporary() {
-    return code == Code.OVERLOADED || code == Code.UNSETTLED || code == Code.LATE || code == Code.OVERTAKEN;
+    return code == Code.OVERLOADED
+        || code == Code.UNSETTLED
+        || code == Code.LATE
+        || code == Code.OVERTAKEN;
   }
 
   /**

@@ -92,15 +92,15 @@ public final class Catalog implements Resources {
   }
 
   /** See {@link Store#stampOf}. */
-public long stampOf(String tenant) {
-return store.stampOf(tenant);
-}
+  public long stampOf(String tenant) {
+    return store.stampOf(tenant);
+  }
 
-public @Nullable Resource owner(Claim claim) {
-return store.owner(claim);
-}
+  public @Nullable Resource owner(Claim claim) {
+    return store.owner(claim);
+  }
 
-public int count(int tenant, Kind kind) {
+  public int count(int tenant, Kind kind) {
     return store.count(tenant, kind);
   }
 

@@ -71,10 +71,11 @@ public final class Draft {
   public boolean cleared;
 
   public int key = Resource.NO_KEY;
-  /** The {@link Notes} of {@link #before}, once the change has replaced them. */
-public Fields notesBefore = Fields.EMPTY;
 
-public @Nullable Resource after;
+  /** The {@link Notes} of {@link #before}, once the change has replaced them. */
+  public Fields notesBefore = Fields.EMPTY;
+
+  public @Nullable Resource after;
 
   /** {@link #after} as the record of a put, if the store had to encode it anyway. */
   public byte @Nullable [] encoded;

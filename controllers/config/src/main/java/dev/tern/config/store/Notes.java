@@ -107,9 +107,9 @@ public record Notes(Kind kind, int key, Fields fields) {
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       if (draft.before != null) {
-draft.notesBefore = store.notes(draft.before);
-}
-if (draft.replaced && draft.before != null) {
+        draft.notesBefore = store.notes(draft.before);
+      }
+      if (draft.replaced && draft.before != null) {
         store.note(draft.before, Fields.EMPTY);
       }
       if (draft.after != null) {

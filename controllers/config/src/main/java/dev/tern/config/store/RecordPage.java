@@ -2,13 +2,13 @@ package dev.tern.config.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tern.node.Wire;
 import dev.tern.config.table.CacheLines;
 import dev.tern.config.table.TaggedIndex;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.node.ArrayBuf;
+import dev.tern.node.Wire;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -219,11 +219,11 @@ final class RecordPage {
   }
 
   long revision(int row) {
-int at = nameAt(row);
-return Wire.readVarLong(ArrayBuf.of(bytes).readerIndex(after(at) + numberAt(bytes, at)));
-}
+    int at = nameAt(row);
+    return Wire.readVarLong(ArrayBuf.of(bytes).readerIndex(after(at) + numberAt(bytes, at)));
+  }
 
-/** The rows of one kind, in the order of their names. */
+  /** The rows of one kind, in the order of their names. */
   IntList inOrder(Kind kind) {
     Sorted last = sorted;
     if (last != null && last.kind == kind) {

@@ -1,11 +1,11 @@
 package dev.tern.config.store;
 
-import java.util.LongSummaryStatistics;
 import dev.tern.config.table.SharedTable;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import java.util.Arrays;
+import java.util.LongSummaryStatistics;
 import java.util.function.IntConsumer;
 
 /**
@@ -153,13 +153,13 @@ public final class Records {
   }
 
   /** The highest of all, or 0. */
-long newestRevision() {
-var revisions = new LongSummaryStatistics();
-forEach(row -> revisions.accept(pageOf(row).revision(row % PAGE_ROWS)));
-return Math.max(0, revisions.getMax());
-}
+  long newestRevision() {
+    var revisions = new LongSummaryStatistics();
+    forEach(row -> revisions.accept(pageOf(row).revision(row % PAGE_ROWS)));
+    return Math.max(0, revisions.getMax());
+  }
 
-long hashOfName(int row) {
+  long hashOfName(int row) {
     return pageOf(row).hashOfName(row % PAGE_ROWS);
   }
 

@@ -128,7 +128,8 @@ public final class Rewind {
         Stream.of(earlier, later)
             .flatMap(catalog -> catalog.all(Resource.SYSTEM_TENANT, Kind.TENANT))
             .mapToInt(Resource::key);
-    for (int owner : IntStream.concat(IntStream.of(Resource.SYSTEM_TENANT), tenants).distinct().toArray()) {
+    for (int owner :
+        IntStream.concat(IntStream.of(Resource.SYSTEM_TENANT), tenants).distinct().toArray()) {
       Map<Long, Resource> left = new HashMap<>();
       ownedBy(owner, later).forEach(each -> left.put(Store.id(each), each));
       List<Resource> before = ownedBy(owner, earlier).toList();

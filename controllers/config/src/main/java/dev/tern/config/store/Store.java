@@ -3,7 +3,6 @@ package dev.tern.config.store;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tern.node.Digests;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.field.Resources;
@@ -22,6 +21,7 @@ import dev.tern.model.ResourceCodec;
 import dev.tern.model.Subnet;
 import dev.tern.model.Tenant;
 import dev.tern.node.ArrayBuf;
+import dev.tern.node.Digests;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -364,19 +364,19 @@ public final class Store implements Resources {
   }
 
   /**
- * A number that is another once any of a tenant's resources reads otherwise: a write gives a higher
- * revision, and a delete alone a lower count. It is 0 if there is no such tenant.
- */
-public long stampOf(String tenant) {
-TenantResources holdings = tenants.find(tenant);
-if (holdings == null || holdings.owner == null) {
-return 0;
-}
-long newest = Math.max(holdings.owner.revision(), holdings.records.newestRevision());
-return Digests.HASH.hashLongLongToLong(newest, holdings.records.size());
-}
+   * A number that is another once any of a tenant's resources reads otherwise: a write gives a
+   * higher revision, and a delete alone a lower count. It is 0 if there is no such tenant.
+   */
+  public long stampOf(String tenant) {
+    TenantResources holdings = tenants.find(tenant);
+    if (holdings == null || holdings.owner == null) {
+      return 0;
+    }
+    long newest = Math.max(holdings.owner.revision(), holdings.records.newestRevision());
+    return Digests.HASH.hashLongLongToLong(newest, holdings.records.size());
+  }
 
-public long placedFilters(int tenant) {
+  public long placedFilters(int tenant) {
     return holdings(tenant).estimate().placedFilters();
   }
 

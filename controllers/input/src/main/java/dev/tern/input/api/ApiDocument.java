@@ -241,11 +241,16 @@ final class ApiDocument {
             kind.forOperators(),
             ok(ref("schemas", type + "List")));
     collection.set(
-        "get", takes(takes(takes(list, List.of("limit", "after")), ListFilter.parameters(kind)), List.of("at")));
+        "get",
+        takes(
+            takes(takes(list, List.of("limit", "after")), ListFilter.parameters(kind)),
+            List.of("at")));
 
     ObjectNode get =
         call("get" + type, "Read " + one, kind.forOperators(), ok(ref("schemas", type)));
-    item.set("get", takes(get, kind == Kind.PORT ? List.of("portWait", "timeout", "at") : List.of("at")));
+    item.set(
+        "get",
+        takes(get, kind == Kind.PORT ? List.of("portWait", "timeout", "at") : List.of("at")));
 
     item.set(
         "put",

@@ -27,7 +27,7 @@ public final class Workers implements AutoCloseable {
 
   private final FairPool bulk;
   private final FairPool compilers;
-private final FairPool recalls;
+  private final FairPool recalls;
 
   public Workers(Tuning tuning, IntUnaryOperator shares) {
     long rate = tuning.get(Tunable.TENANT_RATE);
@@ -35,7 +35,7 @@ private final FairPool recalls;
     long creditNanos = tuning.get(Tunable.TENANT_BURST) * 1_000_000_000 / rate;
     bulk = new FairPool("bulk", BULK_THREADS, share, creditNanos);
     compilers = new FairPool("compile", 2, share, creditNanos);
-recalls = new FairPool("recall", 1, share, creditNanos);
+    recalls = new FairPool("recall", 1, share, creditNanos);
   }
 
   /** For parsing, printing and encoding at length, on behalf of operators. */
@@ -83,11 +83,13 @@ recalls = new FairPool("recall", 1, share, creditNanos);
   }
 
   /** For reading the past, which may take minutes. Tenants who do so hold up only each other. */
-public Executor recall(Call call) {
-return call.access().isOperator() ? compiler(call) : lane(recalls, call.access().key(), 1, call);
-}
+  public Executor recall(Call call) {
+    return call.access().isOperator()
+        ? compiler(call)
+        : lane(recalls, call.access().key(), 1, call);
+  }
 
-/** Whether these are quicker to print on the connection's thread. */
+  /** Whether these are quicker to print on the connection's thread. */
   public static boolean few(List<View> resources) {
     int items = 0;
     for (int i = 0; i < resources.size() && items <= FEW_ITEMS; i++) {
@@ -124,6 +126,6 @@ return call.access().isOperator() ? compiler(call) : lane(recalls, call.access()
   public void close() {
     bulk.close();
     compilers.close();
-recalls.close();
+    recalls.close();
   }
 }

@@ -1,12 +1,11 @@
 package dev.tern.input.replica;
 
-import dev.tern.input.trail.PastTrail;
-import dev.tern.config.store.Catalog;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Group;
 import dev.tern.config.command.Result;
 import dev.tern.config.state.HistoryOpening;
+import dev.tern.config.store.Catalog;
 import dev.tern.consensus.StateMachine;
 import dev.tern.consensus.StateMachine.Part;
 import dev.tern.input.admission.ApplyTimer;
@@ -15,6 +14,7 @@ import dev.tern.input.history.RecentGroups;
 import dev.tern.input.http.InputMetrics;
 import dev.tern.input.publish.GroupPublisher;
 import dev.tern.input.trail.AuditTrail;
+import dev.tern.input.trail.PastTrail;
 import dev.tern.model.Kind;
 import dev.tern.node.Feature;
 import dev.tern.node.Member;
@@ -47,7 +47,7 @@ public final class AppliedState implements StateMachine<Result> {
   private final GroupHistory history;
   private final RecentGroups recent;
   private final AuditTrail trail;
-private final PastTrail past;
+  private final PastTrail past;
   private final Consumer<Group> observer;
   private final Runnable onSkip;
   private final ApplyTimer meter;
@@ -66,7 +66,9 @@ private final PastTrail past;
       BooleanSupplier leading,
       GroupHistory history,
       RecentGroups recent,
-      AuditTrail trail, PastTrail past, Consumer<Group> observer,
+      AuditTrail trail,
+      PastTrail past,
+      Consumer<Group> observer,
       Runnable onSkip,
       ApplyTimer meter,
       LongSupplier witnessed,
@@ -80,7 +82,7 @@ private final PastTrail past;
     this.history = history;
     this.recent = recent;
     this.trail = trail;
-this.past = past;
+    this.past = past;
     this.observer = observer;
     this.onSkip = onSkip;
     this.meter = meter;
@@ -125,24 +127,25 @@ this.past = past;
   @Override
   public void restore(InputStream image) throws IOException {
     Catalog before = machine.catalog();
-long began = machine.historyBegan();
-long millis = machine.groupTimes().lastMillis();
-machine.load(image);
-if (machine.position().cluster() == before.position().cluster()
-&& machine.position().group() > before.position().group()
-&& machine.historyBegan() == began
-&& machine.levels().has(Feature.GROUP_TIMES)) {
-long latest = machine.groupTimes().lastMillis();
-past.leap(before, machine.catalog(), machine.groupTimes().between(millis, latest).from(), latest);
-}
-restart();
-}
+    long began = machine.historyBegan();
+    long millis = machine.groupTimes().lastMillis();
+    machine.load(image);
+    if (machine.position().cluster() == before.position().cluster()
+        && machine.position().group() > before.position().group()
+        && machine.historyBegan() == began
+        && machine.levels().has(Feature.GROUP_TIMES)) {
+      long latest = machine.groupTimes().lastMillis();
+      past.leap(
+          before, machine.catalog(), machine.groupTimes().between(millis, latest).from(), latest);
+    }
+    restart();
+  }
 
   private void restart() {
     Position position = machine.position();
     cluster = position.cluster();
     recent.restart(position, index);
-past.standsAt(position, machine.groupTimes().lastMillis());
+    past.standsAt(position, machine.groupTimes().lastMillis());
     history.dates().add(index, machine.appliedLog().installed().through(), List.of(), group());
     onSkip.run();
     countSwitches();
@@ -189,7 +192,7 @@ past.standsAt(position, machine.groupTimes().lastMillis());
     if (group != null) {
       publisher.publish(group, leading.getAsBoolean());
       history.add(group);
-past.add(group, timeMillis);
+      past.add(group, timeMillis);
       for (Result.Accepted answer : group.answers()) {
         if (!answer.switches().isEmpty()) {
           countSwitches();
@@ -234,7 +237,7 @@ past.add(group, timeMillis);
       public void writeTo(OutputStream out) throws IOException {
         saveRecent.run();
         trail.sync();
-past.sync();
+        past.sync();
         captured.writeHead(out);
       }
 

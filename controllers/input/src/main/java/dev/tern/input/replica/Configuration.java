@@ -1,6 +1,5 @@
 package dev.tern.input.replica;
 
-import dev.tern.config.command.Reverting;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.change.AddressUse;
 import dev.tern.config.change.DryRun;
@@ -9,6 +8,7 @@ import dev.tern.config.command.Command;
 import dev.tern.config.command.Grant;
 import dev.tern.config.command.Levels;
 import dev.tern.config.command.Result;
+import dev.tern.config.command.Reverting;
 import dev.tern.config.command.UpPorts;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
@@ -182,13 +182,19 @@ public final class Configuration {
   }
 
   /** Tries a change after all that this node has applied. Call it on a worker. */
-  public DryRun dryRun(Call call, List<Operation> ops, @Nullable Reverting reverting, ForeignSwitches foreign, boolean saving) {
+  public DryRun dryRun(
+      Call call,
+      List<Operation> ops,
+      @Nullable Reverting reverting,
+      ForeignSwitches foreign,
+      boolean saving) {
     Conditions conditions = call.request().conditions();
     try {
       return machine.dryRun(
           call.caller(),
           ops,
-          conditions.any() ? Etags.precondition(conditions) : null, reverting,
+          conditions.any() ? Etags.precondition(conditions) : null,
+          reverting,
           node -> foreign.guestsOf(node, saving, historyBegan()));
     } catch (Refusal refusal) {
       throw new Refusal(current().explain(call.access(), refusal.problem(), ops));

@@ -2,8 +2,6 @@ package dev.tern.input.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tern.input.trail.Moment;
-import dev.tern.input.replica.PastStates;
 import dev.tern.config.field.Literals;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.View;
@@ -20,6 +18,8 @@ import dev.tern.input.http.Responses;
 import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
+import dev.tern.input.replica.PastStates;
+import dev.tern.input.trail.Moment;
 import dev.tern.input.waits.PortStates;
 import dev.tern.input.waits.WaitCondition;
 import dev.tern.model.Kind;
@@ -39,7 +39,11 @@ import java.util.function.Function;
 
 /** Every call that reads resources. Each sees all changes that were acknowledged before it. */
 public record ResourceRoutes(
-    Configuration configuration, PastStates past, Installs installs, PortStates ports, Workers workers) {
+    Configuration configuration,
+    PastStates past,
+    Installs installs,
+    PortStates ports,
+    Workers workers) {
   private static final int LONGEST_PAGE = 1000;
 
   /** A page ends with the resource that brings it to this size. */
@@ -71,13 +75,17 @@ public record ResourceRoutes(
   private CompletableFuture<Response> get(Call call, Kind kind) {
     var name = new ResourceName(kind, call.variable("tenant"), call.variable("name"));
     Moment at = PastStates.moment(call, "at");
-if (at != null && call.request().parameter("wait") != null) {
-throw Call.invalid("wait", "no wait beside at", "up");
-} else if (at != null) {
-call.access().checkRead(name);
-return past.read(call, at, kind.inTenant() ? name.tenant() : "", then -> tagged(then.view(call.access(), then.resource(call.access(), name))));
-}
-return WaitCondition.of(call, WaitCondition.UP) == WaitCondition.SAVED
+    if (at != null && call.request().parameter("wait") != null) {
+      throw Call.invalid("wait", "no wait beside at", "up");
+    } else if (at != null) {
+      call.access().checkRead(name);
+      return past.read(
+          call,
+          at,
+          kind.inTenant() ? name.tenant() : "",
+          then -> tagged(then.view(call.access(), then.resource(call.access(), name))));
+    }
+    return WaitCondition.of(call, WaitCondition.UP) == WaitCondition.SAVED
         ? read(call, name, this::tagged)
         : onceUp(call, name);
   }
@@ -120,16 +128,21 @@ return WaitCondition.of(call, WaitCondition.UP) == WaitCondition.SAVED
   private CompletableFuture<Response> list(Call call, Kind kind) {
     int limit = limit(call);
     String after = call.parameter("after", Literals::composed, "");
-    Function<Catalog, Response> query = catalog -> { var items = catalog.list(call.access(), kind, call.variable("tenant"), after);
+    Function<Catalog, Response> query =
+        catalog -> {
+          var items = catalog.list(call.access(), kind, call.variable("tenant"), after);
           Resource tenant = catalog.find(ResourceName.ofTenant(call.variable("tenant")));
           var few =
               tenant == null ? null : ListFilter.of(call, kind).candidates(catalog, tenant.key());
           if (few != null) {
             items = few.filter(port -> port.name().compareTo(after) > 0).iterator();
           }
-          return page(call, catalog, kind, items, limit, PAGE_BYTES, Resource::name); };
-Moment at = PastStates.moment(call, "at");
-return at == null ? configuration.read(call, workers.bulk(call), query) : past.read(call, at, call.variable("tenant"), query);
+          return page(call, catalog, kind, items, limit, PAGE_BYTES, Resource::name);
+        };
+    Moment at = PastStates.moment(call, "at");
+    return at == null
+        ? configuration.read(call, workers.bulk(call), query)
+        : past.read(call, at, call.variable("tenant"), query);
   }
 
   private CompletableFuture<Response> listEverywhere(Call call) {
@@ -197,8 +210,8 @@ return at == null ? configuration.read(call, workers.bulk(call), query) : past.r
       int enoughBytes,
       Function<Resource, String> place) {
     var filter = ListFilter.of(call, kind);
-// Nothing tells which ports were up in the past.
-boolean live = call.request().parameter("at") == null;
+    // Nothing tells which ports were up in the past.
+    boolean live = call.request().parameter("at") == null;
     String cursor =
         EventCursor.after(catalog.position()).toString()
             + PortFeed.MARK
@@ -213,7 +226,7 @@ boolean live = call.request().parameter("at") == null;
                   item != null && count < limit && Responses.printed(json) < enoughBytes;
                   count++) {
                 View view = catalog.view(call.access(), item);
-(live ? ports.show(view, false) : view).writeTo(json);
+                (live ? ports.show(view, false) : view).writeTo(json);
                 last = item;
                 item = filter.next(items, catalog);
               }

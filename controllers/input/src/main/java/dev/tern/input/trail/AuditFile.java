@@ -25,12 +25,12 @@ public record AuditFile(Path path, long firstGroup, long firstMillis) {
 
   static AuditFile startingWith(AuditBlock block, long latestBefore, Path folder) {
     return named(folder, block.first(), Math.max(block.earliest(), latestBefore));
-}
+  }
 
-/** A {@link PastTrail} names its files alike, with a serial number in place of the group. */
-static AuditFile named(Path folder, long number, long millis) {
-return new AuditFile(folder.resolve("%018d-%d".formatted(number, millis)), number, millis);
-}
+  /** A {@link PastTrail} names its files alike, with a serial number in place of the group. */
+  static AuditFile named(Path folder, long number, long millis) {
+    return new AuditFile(folder.resolve("%018d-%d".formatted(number, millis)), number, millis);
+  }
 
   /** Oldest first. */
   static List<AuditFile> in(Path folder) throws IOException {

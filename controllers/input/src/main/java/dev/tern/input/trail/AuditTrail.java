@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class AuditTrail implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditTrail.class);
   private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
-  
+
   private static final int BLOCK_BYTES = 1 << 20;
 
   private final Path folder;
@@ -45,7 +45,7 @@ public final class AuditTrail implements AutoCloseable {
   private final Supplier<GroupTimes> times;
   private final TrailRoom room;
   private final LongSupplier clock;
-  
+
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("audit").daemon().factory());
@@ -53,8 +53,6 @@ public final class AuditTrail implements AutoCloseable {
   private boolean loaded;
   private boolean failing;
   private @Nullable AuditFile open;
-
-  
 
   private long openBytes;
   private long openEarliest;
@@ -71,9 +69,14 @@ public final class AuditTrail implements AutoCloseable {
     this.folder = folder;
     this.history = history;
     this.times = times;
-    
+
     this.clock = clock;
-    this.room = new TrailRoom(folder, tuning.get(Tunable.AUDIT_BYTES), tuning.get(Tunable.AUDIT_DAYS) * DAY_MILLIS, new WaryClock(clock, history::nanoTime));
+    this.room =
+        new TrailRoom(
+            folder,
+            tuning.get(Tunable.AUDIT_BYTES),
+            tuning.get(Tunable.AUDIT_DAYS) * DAY_MILLIS,
+            new WaryClock(clock, history::nanoTime));
   }
 
   public void start() {

@@ -1,7 +1,5 @@
 package dev.tern.input.trail;
 
-import java.io.InterruptedIOException;
-import java.util.function.BooleanSupplier;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.store.Rewind;
@@ -9,9 +7,11 @@ import dev.tern.input.trail.PastBlock.Step;
 import dev.tern.model.Resource;
 import dev.tern.stream.Position;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Goes back through a {@link PastTrail}'s files from a state that they reach. It never passes over
@@ -31,10 +31,10 @@ public final class PastSearch {
   }
 
   private final List<AuditFile> files;
-private final BooleanSupplier abandoned;
+  private final BooleanSupplier abandoned;
 
   PastSearch(List<AuditFile> files, BooleanSupplier abandoned) {
-this.abandoned = abandoned;
+    this.abandoned = abandoned;
     this.files = files;
   }
 
@@ -98,9 +98,9 @@ this.abandoned = abandoned;
     long reached = now.group();
     for (AuditFile each : files.reversed()) {
       if (abandoned.getAsBoolean()) {
-throw new InterruptedIOException("its caller has left");
-}
-try (var file = FileChannel.open(each.path())) {
+        throw new InterruptedIOException("its caller has left");
+      }
+      try (var file = FileChannel.open(each.path())) {
         for (PastBlock block : PastBlock.in(file).reversed()) {
           if (block.cluster() != now.cluster() || block.to() < reached) {
             throw before(sought, reached);

@@ -3,7 +3,6 @@ package dev.tern.input.trail;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
-import java.util.function.BooleanSupplier;
 import dev.tern.config.command.Group;
 import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Former;
@@ -26,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +111,8 @@ public final class PastTrail implements AutoCloseable {
           Rewind.between(from, to, formers::add);
           return new Step(latest, formers);
         };
-    offer(new Queued(to.position(), from.position().group(), earliest, true, MOST_WEIGHT / 2, step));
+    offer(
+        new Queued(to.position(), from.position().group(), earliest, true, MOST_WEIGHT / 2, step));
   }
 
   private void offer(Queued next) {
@@ -135,11 +136,11 @@ public final class PastTrail implements AutoCloseable {
   }
 
   /**
- * It has all that was queued before the call, and holds up no writing while it reads.
- *
- * @param abandoned ends it early
- */
-public synchronized PastSearch search(BooleanSupplier abandoned) throws IOException {
+   * It has all that was queued before the call, and holds up no writing while it reads.
+   *
+   * @param abandoned ends it early
+   */
+  public synchronized PastSearch search(BooleanSupplier abandoned) throws IOException {
     flush();
     return new PastSearch(AuditFile.in(folder), abandoned);
   }

@@ -2,9 +2,9 @@ package dev.tern.input.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tern.config.command.Command;
 import dev.tern.config.change.GuestCutoff;
 import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
 import dev.tern.config.command.Cost;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.Problem;
@@ -165,10 +165,10 @@ public record ChangeRoutes(
   }
 
   private CompletableFuture<Result> submit(Call call, Change change) {
-return submit(call, change, Submitter.command(call, change));
-}
+    return submit(call, change, Submitter.command(call, change));
+  }
 
-CompletableFuture<Result> submit(Call call, Change change, Command command) {
+  CompletableFuture<Result> submit(Call call, Change change, Command command) {
     if (!change.ops().stream().allMatch(Operation::plainlyRevokes)) {
       configuration.requireRoom();
     }
@@ -212,15 +212,27 @@ CompletableFuture<Result> submit(Call call, Change change, Command command) {
 
   /** A retry gets its first answer, though a port has come up since, or Tern has grown stricter. */
   private CompletableFuture<Result> refuse(Call call, Change change, Problem problem) {
-    return refuse(call, Cost.tenantOf(call.access(), change.ops()), earlier -> earlier.to(call, change), problem);
-}
+    return refuse(
+        call,
+        Cost.tenantOf(call.access(), change.ops()),
+        earlier -> earlier.to(call, change),
+        problem);
+  }
 
-CompletableFuture<Result> refuse(Call call, Command.Revert revert, Problem problem) {
-return refuse(call, revert.reverting().tenant(), earlier -> earlier.to(call, revert), problem);
-}
+  CompletableFuture<Result> refuse(Call call, Command.Revert revert, Problem problem) {
+    return refuse(call, revert.reverting().tenant(), earlier -> earlier.to(call, revert), problem);
+  }
 
-private CompletableFuture<Result> refuse(Call call, String tenant, Function<EarlierAnswers, CompletableFuture<Optional<Result>>> ask, Problem problem) {
-return gate(call, tenant, 0, false).pass(_ -> completedFuture(new EarlierAnswers(configuration, workers)).thenComposeAsync(ask, workers.bulk(call))
+  private CompletableFuture<Result> refuse(
+      Call call,
+      String tenant,
+      Function<EarlierAnswers, CompletableFuture<Optional<Result>>> ask,
+      Problem problem) {
+    return gate(call, tenant, 0, false)
+        .pass(
+            _ ->
+                completedFuture(new EarlierAnswers(configuration, workers))
+                    .thenComposeAsync(ask, workers.bulk(call))
                     .thenApply(first -> first.orElse(new Result.Refused(problem))));
   }
 
@@ -232,15 +244,25 @@ return gate(call, tenant, 0, false).pass(_ -> completedFuture(new EarlierAnswers
       configuration.levels().require(FeatureLevel.IDENTITY);
     }
     var change = new Change(ops, call.idempotencyKey());
-    return answer(call, until, until.up ? PortStates.writtenBy(ops) : List.of(), () -> refusal.isPresent()
-? refuse(call, change, refusal.get())
-: (call.flag("spare_running") || call.flag("spare_enabled")) && !logKnowsWhatRuns()
-? submitIfSparing(call, change, LISTENING_SECONDS) : submit(call, change));
-}
+    return answer(
+        call,
+        until,
+        until.up ? PortStates.writtenBy(ops) : List.of(),
+        () ->
+            refusal.isPresent()
+                ? refuse(call, change, refusal.get())
+                : (call.flag("spare_running") || call.flag("spare_enabled")) && !logKnowsWhatRuns()
+                    ? submitIfSparing(call, change, LISTENING_SECONDS)
+                    : submit(call, change));
+  }
 
-/** Submits a change, and answers once the wait for it has ended. */
-CompletableFuture<Response> answer(Call call, WaitCondition until, List<ResourceName> awaited, Supplier<CompletableFuture<Result>> submit) {
-long deadline = call.installDeadline();
+  /** Submits a change, and answers once the wait for it has ended. */
+  CompletableFuture<Response> answer(
+      Call call,
+      WaitCondition until,
+      List<ResourceName> awaited,
+      Supplier<CompletableFuture<Result>> submit) {
+    long deadline = call.installDeadline();
     long arrived = call.request().arrivedNanos();
     long parsed = System.nanoTime();
     long appliedBefore = configuration.group();

@@ -2,10 +2,9 @@ package dev.tern.input.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import org.jspecify.annotations.Nullable;
-import dev.tern.config.command.Reverting;
 import dev.tern.config.change.DryRun;
 import dev.tern.config.change.GuestCutoff;
+import dev.tern.config.command.Reverting;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
@@ -34,6 +33,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -47,10 +47,12 @@ record DryRunAnswers(
     PortStates ports,
     ForeignSwitches foreign,
     Workers workers) {
-  CompletableFuture<Response> answer(Call call, List<Operation> ops, @Nullable Reverting reverting) {
+  CompletableFuture<Response> answer(
+      Call call, List<Operation> ops, @Nullable Reverting reverting) {
     return configuration
         .caughtUp()
-        .thenCompose(_ -> Workers.ifWanted(call, workers.compiler(call), () -> tryOut(call, ops, reverting)))
+        .thenCompose(
+            _ -> Workers.ifWanted(call, workers.compiler(call), () -> tryOut(call, ops, reverting)))
         .thenCompose(answer -> answer);
   }
 
@@ -78,7 +80,8 @@ record DryRunAnswers(
                     }));
   }
 
-  private CompletableFuture<Response> tryOut(Call call, List<Operation> ops, @Nullable Reverting reverting) {
+  private CompletableFuture<Response> tryOut(
+      Call call, List<Operation> ops, @Nullable Reverting reverting) {
     DryRun run = configuration.dryRun(call, ops, reverting, foreign, false);
     return call.access().role() == Access.Role.OPERATOR
         ? counted(run)

@@ -2,7 +2,6 @@ package dev.tern.input.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tern.node.Feature;
 import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Levels;
@@ -12,6 +11,7 @@ import dev.tern.config.schema.Operation;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.Optional;
@@ -42,13 +42,18 @@ record EarlierAnswers(Configuration configuration, Workers workers) {
   }
 
   /** The same for a revert, whose operations do not count. */
-CompletableFuture<Optional<Result>> to(Call call, Command.Revert revert) {
-return call.idempotencyKey() == null || !configuration.levels().has(Feature.REVERTS)
-? completedFuture(Optional.empty())
-: ask(call, revert).thenApply(result -> result instanceof Result.Refused(Problem problem) && problem.temporary() ? Optional.empty() : Optional.of(result));
-}
+  CompletableFuture<Optional<Result>> to(Call call, Command.Revert revert) {
+    return call.idempotencyKey() == null || !configuration.levels().has(Feature.REVERTS)
+        ? completedFuture(Optional.empty())
+        : ask(call, revert)
+            .thenApply(
+                result ->
+                    result instanceof Result.Refused(Problem problem) && problem.temporary()
+                        ? Optional.empty()
+                        : Optional.of(result));
+  }
 
-/**
+  /**
    * A lower feature level saves a request without what it ignores, and remembers it so.
    *
    * @param reused the refusal of the key, which stands unless the change was answered at such a
@@ -88,10 +93,10 @@ return call.idempotencyKey() == null || !configuration.levels().has(Feature.REVE
   }
 
   private CompletableFuture<Result> ask(Call call, Change change) {
-return ask(call, Submitter.command(call, change));
-}
+    return ask(call, Submitter.command(call, change));
+  }
 
-private CompletableFuture<Result> ask(Call call, Command command) {
+  private CompletableFuture<Result> ask(Call call, Command command) {
     return configuration
         .submit(new Command.Refuse(NONE, command))
         .thenApplyAsync(result -> result, workers.bulk(call));

@@ -39,18 +39,19 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
 
   /** A wide change takes longest to install, so it does not also wait for others to join it. */
   CompletableFuture<Result> submit(Call call, Change change, boolean wide) {
-return submit(call, change, command(call, change), wide);
-}
+    return submit(call, change, command(call, change), wide);
+  }
 
-/** The same, with the command that holds the change. */
-CompletableFuture<Result> submit(Call call, Change change, Command plain, boolean wide) {
+  /** The same, with the command that holds the change. */
+  CompletableFuture<Result> submit(Call call, Change change, Command plain, boolean wide) {
     boolean all = call.flag("spare_running");
     boolean enabled = call.flag("spare_enabled");
     Command command =
         configuration.dated(
             call,
             (all || enabled) && logSpares(configuration)
-                ? new Command.Sparing(plain, !all) : plain);
+                ? new Command.Sparing(plain, !all)
+                : plain);
     byte[] bytes = command.encode();
     var save = configuration.prepare(command, bytes, wide);
     String key = change.idempotencyKey();
@@ -105,7 +106,7 @@ CompletableFuture<Result> submit(Call call, Change change, Command plain, boolea
       case Command.Sparing sparing -> changeIn(sparing.change());
       case Command.Conditional conditional -> conditional.submit().change();
       case Command.Revert revert -> revert.submit().change();
-default -> ((Command.Submit) command).change();
+      default -> ((Command.Submit) command).change();
     };
   }
 

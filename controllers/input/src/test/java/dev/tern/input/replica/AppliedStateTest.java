@@ -2,7 +2,6 @@ package dev.tern.input.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.input.trail.PastTrail;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Command;
 import dev.tern.confirm.log.InstalledSpan;
@@ -14,6 +13,7 @@ import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.RecentGroups;
 import dev.tern.input.publish.GroupPublisher;
 import dev.tern.input.trail.AuditTrail;
+import dev.tern.input.trail.PastTrail;
 import dev.tern.node.Endpoint;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Tuning;
@@ -52,7 +52,7 @@ class AppliedStateTest {
             recent,
             new AuditTrail(
                 dir.resolve("audit"), history, machine::groupTimes, Tuning.DEFAULTS, () -> 0),
-new PastTrail(dir.resolve("past"), Tuning.DEFAULTS, () -> 0, () -> 0),
+            new PastTrail(dir.resolve("past"), Tuning.DEFAULTS, () -> 0, () -> 0),
             _ -> {},
             () -> {},
             meter,

@@ -67,7 +67,10 @@ class PastTrailTest {
     Resource tenant = then.find(ResourceName.ofTenant("t"));
     return tenant == null
         ? 0
-        : Json.MAPPER.readTree(then.view(Access.OPERATOR, tenant).toJson()).get("description").asLong();
+        : Json.MAPPER
+            .readTree(then.view(Access.OPERATOR, tenant).toJson())
+            .get("description")
+            .asLong();
   }
 
   private void assertHas(long first, long last) throws IOException {

@@ -26,8 +26,7 @@ class RevertTest {
     Vm server = site.vm("red", "server", "10.0.1.3", "hv-1", ALL_IN, ALL_OUT);
     var api = site.cluster().client();
     String network = api.get("/v1/tenants/red/networks").at("/items/0/name").asString();
-    api.change(
-        List.of(put("subnet", "many", Map.of("network", network, "cidr", "10.200.0.0/16"))));
+    api.change(List.of(put("subnet", "many", Map.of("network", network, "cidr", "10.200.0.0/16"))));
     JsonNode saved =
         api.changeAndWait(
             IntStream.range(0, 998)
@@ -39,7 +38,8 @@ class RevertTest {
 
     site.cluster().cli("delete", "tenant", "red", "--cascade", "--force", "--wait").ok();
     assertThat(Waiting.until(Duration.ofSeconds(10), () -> !client.pings(server))).isTrue();
-    JsonNode then = site.cluster().cli("get", "ports", "-t", "red", "--at", group, "-o", "json").json();
+    JsonNode then =
+        site.cluster().cli("get", "ports", "-t", "red", "--at", group, "-o", "json").json();
     assertThat(then.get("items")).hasSize(1000);
     assertThat(site.cluster().cli("revert", "red", "--to", group, "--diff").ok().out())
         .contains("+ port red/client");
