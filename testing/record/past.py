@@ -15,7 +15,7 @@ if TYPE_CHECKING:
     from judge import Judge
 
 RESTRAINTS = ("quota", "share", "locked", "limits")
-CHOSEN = ("revision", "ofport", "migrated_from", "earlier_sources", "down_members")
+CHOSEN = ("revision", "ofport", "migrating_to", "migrated_from", "earlier_sources", "down_members")
 """A revert need not restore these."""
 
 

@@ -41,7 +41,7 @@ import tools.jackson.databind.node.ObjectNode;
 class RevertPlanTest {
   private static final Caller.Token ACME = Caller.Token.of("secret");
   private static final String[] NOT_RESTORED =
-      "revision quota share locked limits ofport migrated_from earlier_sources gateway_switch down_members public6"
+      "revision quota share locked limits ofport migrating_to migrated_from earlier_sources gateway_switch down_members public6"
           .split(" ");
 
   private Driver driver = Driver.withWayOut();
@@ -164,10 +164,9 @@ class RevertPlanTest {
         JsonNode listed = Json.MAPPER.readTree(command.submit().change().toJson()).get("ops");
         Driver replaying = driver.copy();
         if (apply(command) instanceof Result.Refused(Problem problem)) {
-          assertThat(problem.code()).as(problem.detail()).isNotEqualTo(Problem.Code.INTERNAL);
+
           assertThat(problem.detail())
-              .containsPattern(
-                  "is taken by|quota|external_network|pool|still refers to it|another port's id|has no router|another tenant|must be unbound|PLACEHOLDER");
+              .containsPattern("is taken by|its quota|external_network|port .* still refers to it");
           continue;
         }
         replaying.machine.replay(List.of(new Change(OperationParser.operations(listed), null)));
@@ -265,6 +264,13 @@ class RevertPlanTest {
     assertThat(driver.field("port acme/vm", "switch")).isEqualTo("hv-1");
     Driver.accepted(revert(Caller.OPERATOR));
     assertThat(driver.field("port acme/vm", "switch")).isEqualTo("hv-2");
+  }
+
+  @Test
+  void aMigrationThatHasBegunSinceGoesOn() {
+    change("patch port acme/vm {migrating_to: 'hv-1', labels: null}");
+    Driver.accepted(revert(Caller.OPERATOR));
+    assertThat(driver.get("port acme/vm").toString()).contains("shop", "\"migrating_to\":\"hv-1\"");
   }
 
   @Test

@@ -94,9 +94,8 @@ class PuttingBackTest {
     assertThat(preview.get("resources")).hasSize(1003);
     operator.get("/v1/tenants/large").expect(404);
 
-    long start = System.nanoTime();
     revert(inputs.api(2), "large", group + "&if_stamp=" + preview.get("stamp").asString()).ok();
-    System.out.println("REVERT ms " + (System.nanoTime() - start) / 1e6);
+
     assertThat(ports(operator, "large", "")).isEqualTo(before);
   }
 

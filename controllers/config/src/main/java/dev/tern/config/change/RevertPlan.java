@@ -232,23 +232,19 @@ public final class RevertPlan {
       place =
           present != null
               ? latest
-              : taking(
-                  List.of(PortSchema.SWITCH, PortSchema.OFPORT, PortSchema.MIGRATING_TO),
-                  Fields.EMPTY,
-                  place);
+              : taking(List.of(PortSchema.SWITCH, PortSchema.OFPORT), Fields.EMPTY, place);
     }
     Fields fields = taking(PLACEMENT, place, wanted);
+    // A migration is the hypervisors' doing: an old one is over, and a present one goes on.
+    String destination = latest.get(PortSchema.MIGRATING_TO);
+    boolean stays =
+        fields.get(PortSchema.SWITCH) != null && fields.sameIn(latest, PortSchema.SWITCH);
     fields =
-        isGone(fields.get(PortSchema.MIGRATING_TO))
-            ? fields.with(PortSchema.MIGRATING_TO, null)
-            : fields;
+        fields.with(PortSchema.MIGRATING_TO, stays && !isGone(destination) ? destination : null);
     return hasItsOfport(fields, present)
         ? fields
         : fields.with(
-            PortSchema.OFPORT,
-            present != null && fields.sameIn(latest, PortSchema.SWITCH)
-                ? latest.get(PortSchema.OFPORT)
-                : null);
+            PortSchema.OFPORT, present != null && stays ? latest.get(PortSchema.OFPORT) : null);
   }
 
   /** A tenant undoes only its own delete, and takes no interface from a later port. */
