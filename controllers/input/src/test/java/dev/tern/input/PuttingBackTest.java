@@ -120,6 +120,24 @@ class PuttingBackTest {
   }
 
   @Test
+  void whatIsSavedBeforeARevertIsUndoneThoughItCameWhileThatWasWorkedOut() {
+    long group = furnish("busy", 1);
+    for (int round = 0; round < 40; round++) {
+      var revert = inputs.api(1).start("POST", "/v1/tenants/busy/revert?to=" + group, "");
+      long rival =
+          operator
+              .change("", put("port", "busy/r" + round, "'subnet': 'web'"))
+              .ok()
+              .get("group")
+              .asLong();
+      long saved = revert.join().ok().get("group").asLong();
+      if (rival != saved) {
+        operator.get("/v1/tenants/busy/ports/r" + round).expect(rival < saved ? 404 : 200);
+      }
+    }
+  }
+
+  @Test
   void aTokenHasOnlyItsOwnPast() {
     long earlier = furnish("reborn", 1);
     operator.send("DELETE", "/v1/tenants/reborn?cascade=true", "").ok();

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -165,11 +166,11 @@ public final class PastTrail implements AutoCloseable {
   private List<Queued> nextRun() {
     List<Queued> run = new ArrayList<>(List.of(queue.remove()));
     long taken = run.getFirst().weight;
-    while (taken < BLOCK_WEIGHT
-        && !run.getFirst().leap
-        && queue.peek() instanceof Queued next
-        && !next.leap
-        && next.from == run.getLast().to.group()) {
+    while (taken < BLOCK_WEIGHT && !run.getFirst().leap) {
+      Queued next = queue.peek();
+      if (next == null || next.leap || next.from != run.getLast().to.group()) {
+        break;
+      }
       run.add(queue.remove());
       taken += next.weight;
     }
@@ -191,8 +192,8 @@ public final class PastTrail implements AutoCloseable {
             || openBytes >= room.fileBytes()
             || millis - file.firstMillis() > HOUR_MILLIS
             || room.isExceeded();
-    file = full ? begin(millis) : file;
-    try (var out = Files.newOutputStream(file.path(), CREATE, APPEND)) {
+    Path path = Objects.requireNonNull(full ? begin(millis) : file).path();
+    try (var out = Files.newOutputStream(path, CREATE, APPEND)) {
       out.write(bytes.array(), 0, bytes.writerIndex());
     }
     openBytes += bytes.writerIndex();

@@ -94,10 +94,12 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
       return past.recall(call, to, tenant, earlier == null ? null : earlier.from, this::plan)
           .thenCompose(step)
           .exceptionallyCompose(
-              cause ->
-                  tries > 1 && problemOf(cause) instanceof Problem it && it.code() == Code.OVERTAKEN
-                      ? attempt(tries - 1, step)
-                      : failedFuture(cause));
+              cause -> {
+                Problem problem = problemOf(cause);
+                return tries > 1 && problem != null && problem.code() == Code.OVERTAKEN
+                    ? attempt(tries - 1, step)
+                    : failedFuture(cause);
+              });
     }
 
     private Planned plan(Recalled from) {

@@ -1,0 +1,67 @@
+package dev.tern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Commands against two stand-ins, of which the first lacks the past. */
+class PastCommandsTest {
+  private final Set<String> keys = ConcurrentHashMap.newKeySet();
+  private final Set<String> moments = ConcurrentHashMap.newKeySet();
+
+  @ParameterizedTest
+  @CsvSource({
+    "revert t --to 5m, 200, 0",
+    "revert t --to 5m, 410, 1",
+    "get all --at 5m, 200, 0",
+    "get port t/p --at 12, 200, 0",
+    "get ports -t t --at 12, 410, 1"
+  })
+  void eachAsksTheOthersForTheSameMoment(String command, int second, int exitCode)
+      throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/first", exchange -> serve(exchange, 410));
+    server.createContext("/second", exchange -> serve(exchange, second));
+    server.start();
+    try {
+      String base = "http://127.0.0.1:" + server.getAddress().getPort();
+      var args = new ArrayList<>(List.of(command.split(" ", -1)));
+      args.addAll(List.of("--token=t", "--api=" + base + "/first," + base + "/second"));
+      var err = new StringWriter();
+      int code =
+          Tern.commandLine()
+              .setOut(new PrintWriter(new StringWriter()))
+              .setErr(new PrintWriter(err))
+              .execute(args.toArray(String[]::new));
+
+      assertThat(code).as(err.toString()).isEqualTo(exitCode);
+      assertThat(moments).singleElement().asString().matches("12|20.*Z");
+      assertThat(keys).hasSize(command.startsWith("revert") ? 1 : 0);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private void serve(HttpExchange exchange, int status) throws IOException {
+    keys.addAll(exchange.getRequestHeaders().getOrDefault("Idempotency-Key", List.of()));
+    moments.add(exchange.getRequestURI().getQuery().replaceFirst(".*\\b(at|to)=([^&]*).*", "$2"));
+    StandIn.answer(
+        exchange,
+        status,
+        status == 200
+            ? "{\"group\":7,\"resources\":[],\"items\":[],\"cursor\":\"\",\"kind\":\"port\",\"name\":\"p\"}"
+            : "{\"type\":\"urn:tern:problem:gone\",\"title\":\"\",\"status\":410,\"detail\":\"away\"}");
+  }
+}
