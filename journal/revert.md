@@ -28,7 +28,20 @@ Fetching blocks from the peers would also cover new members, but needs a protoco
 
 A new history jumps the group numbers, so the way back ends there by itself. That is meant: a time in the lost part would otherwise show a state that it never had.
 
-NUMBERS
+### What it costs
+
+`experiments/past/PastCost.java` has 200,000 ports in 2,000 tenants, and moves 2,000 ports for each block. These are one thread's CPU times in three warm rounds, on a busy machine.
+
+| | Measured | At 2,000 changes a second, worked out |
+| --- | --- | --- |
+| Writing | 3.3 to 3.4 µs a change | 0.02 cores for three members. At 20,000 it is 0.2, or 0.6% of 32 |
+| Disk | 61 bytes a change | 10.5 GB a day, so 16 GiB hold a day up to 3,200 a second |
+| Reading one tenant back | 0.9 ms for each block | 0.5 s for ten minutes, and 80 s for a day |
+| A leap | 0.12 s, and 0.33 s when cold | once for each snapshot that a member is sent |
+
+A deleted tenant of 1,000 ports was worked out and saved again in 73 ms, once, with three input controllers in one JVM and no switches.
+
+**A wrong guess:** the first plan also restored `migrating_to`. Random changes showed that the state machine drops it when the port moves. An old migration is over anyway, so none is begun again.
 
 ## The revert
 
@@ -45,8 +58,24 @@ NUMBERS
 - Addresses, quotas and numbers that wait are judged by the state machine as for any change. An `ofport` that is taken is allocated anew, since no guest knows it.
 - **Restraints come from the latest form,** and for what was deleted that is its form at the deletion. Otherwise deleting a tenant and reverting would lift its locks. A deletion inside a leap hides that form, so that member refuses.
 - **A tenant's revert sets fields that only operators may.** So it moves no port, and binds only a port that the tenant itself deleted, where it was last. It leaves a port unbound if a later one of the tenant has had that interface, or it could shed that port's limits.
-- A tenant that has taken the name since is never replaced: its tokens would see the earlier one's resources.
+- A tenant that has taken the name since is never replaced: its tokens would see the earlier one's resources. One that a revert made is the exception, so the past notes whom it put back.
 
 ## What is left
 
-LEFT
+Nothing here has run in a cluster of processes. In this order:
+
+1. Run `stacks/RevertTest`, which has the 5 s for 1,000 ports. It has only been compiled. See that the agent serves a device whose port went and came back under the same label.
+2. Run `python3 testing/record`, also with `--corruptions` and `--restored`. `past.py` has never run, and the model has never replayed a revert's operations.
+3. Compare `tern bench --scenario inputs` and a calm run with main. The apply thread's added cost, and the collector's for a second of old resources, are not measured.
+4. Run the full suite, above all `FullDiskTest`, the generated clients and the upgrade. Let `FullDiskTest` also check that `past/` shrinks.
+5. Command 96 and `Feature.REVERTS` are at level 9. **If a release with level 9 comes first, move both to the next level,** and the changelog's line with them. Add a `past/` folder to that level's fixture.
+
+Known limits:
+
+- A read far back in a busy cluster outlasts the command's 15 s, and needs `--patience`. An index of the tenants in each file, or smaller bodies, would mend that.
+- `get --at` without a tenant reads them one by one, since `/v1/resources` takes no `at`.
+- A member that is wiped or new has no past, nor has one that crashes between loading a snapshot and writing its leap. A leap begins at the member's own last snapshot.
+- A revert of over 20,000 resources is refused. So is one that points an existing floating IP at a port with no way out, though that is how it was.
+- A deleted port's restraints are its own, and not those of a later port of its name that was deleted too.
+- A tenant's revert cannot see that another tenant has had, and given up, an interface id that an operator chose.
+- A revert takes no `wait=up`.

@@ -47,6 +47,7 @@ class RevertPlanTest {
   private Driver driver = Driver.withWayOut();
   private final TreeMap<Long, List<Former>> formers = new TreeMap<>();
   private long start;
+  private int earlierKey;
 
   @BeforeEach
   void furnish() {
@@ -96,12 +97,13 @@ class RevertPlanTest {
   private RevertPlan plan(Caller caller, Rewind rewind, long group, String tenant, boolean keep) {
     Catalog then = rewind.catalog(group, rewind.tenantCalled(tenant));
     Resource old = then.find(ResourceName.ofTenant(tenant));
+    earlierKey = old.key();
     return new RevertPlan(rewind, then, old, driver.machine.accessOf(caller), keep);
   }
 
   private Command.Revert command(Caller caller, String tenant, RevertPlan plan, String key) {
     return new Command.Revert(
-        new Reverting(tenant, 7, driver.catalog().stampOf(tenant)),
+        new Reverting(tenant, earlierKey, 7, driver.catalog().stampOf(tenant)),
         new Command.Submit(caller, new Change(plan.ops(), key)));
   }
 
@@ -292,6 +294,18 @@ class RevertPlanTest {
     Driver.accepted(revert(ACME));
 
     assertThat(driver.field("port acme/vm", "iface_id")).isNotEqualTo(id);
+  }
+
+  @Test
+  void aTenantThatWasPutBackCanBePutBackAgain() {
+    var before = shown(driver.catalog(), "acme", "revision");
+    for (int round = 0; round < 2; round++) {
+      change("delete tenant acme {cascade: true}");
+      Driver.accepted(revert(Caller.OPERATOR));
+      change("put network acme/mistake", "delete floating_ip acme/f");
+      Driver.accepted(revert(Caller.OPERATOR));
+      assertThat(shown(driver.catalog(), "acme", "revision")).isEqualTo(before);
+    }
   }
 
   @Test

@@ -87,9 +87,11 @@ public final class RevertCommand implements Callable<Integer> {
                     + " is not as it was: "
                     + each.path("cause").asString());
           }
-          return change.dryRun
-              ? preview(api, moment, answer)
-              : change.report(output, List.of(), answer);
+          if (change.dryRun) {
+            return preview(api, moment, answer);
+          }
+          output.print(answer, out -> out.println(change.outcome(answer)));
+          return change.exitCode(answer);
         });
   }
 

@@ -84,7 +84,7 @@ public final class RevertPlan {
     } else {
       now.resourcesOf(present.key()).reversed().forEach(this::deleteIfNew);
     }
-    if (present != null && present.key() != tenant.key() && !ops.isEmpty()) {
+    if (present != null && !rewind.continues(present, tenant) && !ops.isEmpty()) {
       throw new Refusal(
           Code.CONFLICT,
           name + " was deleted since, and another has its name now; delete that one first");

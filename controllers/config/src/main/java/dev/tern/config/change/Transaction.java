@@ -82,6 +82,9 @@ public final class Transaction {
   private @Nullable RewriteEstimate rewrites;
   private long filtersPlaced;
 
+  /** The key that the tenant had in the state to which it is reverted. */
+  private int putBack = Resource.NO_KEY;
+
   /** Whether the store is halfway through a write, which {@link #rollBack} cannot undo. */
   private boolean writing;
 
@@ -112,6 +115,7 @@ public final class Transaction {
     access.checkRead(ResourceName.ofTenant(reverting.tenant()));
     reverting.check(store);
     drafts.planned = true;
+    putBack = reverting.earlierKey();
   }
 
   /**
@@ -321,7 +325,9 @@ public final class Transaction {
         formers.add(Former.of(draft.before, draft.notesBefore, writer));
       }
       if (draft.after != null && draft.continued() == null) {
-        formers.add(Former.absent(draft.after, writer));
+        formers.add(
+            Former.absent(
+                draft.after, writer, draft.name.kind() == Kind.TENANT ? putBack : Resource.NO_KEY));
       }
     }
     if (carried != null && !carried.rewritten().isEmpty()) {

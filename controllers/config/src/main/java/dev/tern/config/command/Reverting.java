@@ -10,10 +10,11 @@ import io.netty.buffer.ByteBuf;
  * Says that a change puts a tenant back. An input controller has worked its operations out, so they
  * may set what the caller could not, and they are right only for the state that it saw.
  *
+ * @param earlierKey its key in the state that is put back
  * @param request a hash of what was asked. A retry has the same, though its operations differ
  * @param stamp the {@link Store#stampOf} the tenant, as they were worked out
  */
-public record Reverting(String tenant, long request, long stamp) {
+public record Reverting(String tenant, int earlierKey, long request, long stamp) {
   /** Throws a {@link Refusal} if the tenant has changed since. */
   public void check(Store store) {
     if (store.stampOf(tenant) != stamp) {
@@ -24,10 +25,10 @@ public record Reverting(String tenant, long request, long stamp) {
 
   void write(ByteBuf out) {
     Wire.writeString(out, tenant);
-    out.writeLong(request).writeLong(stamp);
+    out.writeInt(earlierKey).writeLong(request).writeLong(stamp);
   }
 
   static Reverting read(ByteBuf in) {
-    return new Reverting(Wire.readString(in), in.readLong(), in.readLong());
+    return new Reverting(Wire.readString(in), in.readInt(), in.readLong(), in.readLong());
   }
 }

@@ -18,9 +18,16 @@ import org.jspecify.annotations.Nullable;
  * @param owner its tenant's key. It is the system tenant's for a tenant itself, so that one pass
  *     finds what every tenant's name stood for
  * @param resource null if the write created it
+ * @param heirOf if a revert created this tenant, the key of the deleted one that it put back
  */
 public record Former(
-    Kind kind, int owner, int key, @Nullable Resource resource, Fields notes, Writer writer) {
+    Kind kind,
+    int owner,
+    int key,
+    @Nullable Resource resource,
+    Fields notes,
+    Writer writer,
+    int heirOf) {
   /** Who wrote to it. */
   public enum Writer implements StoredId {
     /** Or a compute service, or Tern itself. */
@@ -44,11 +51,16 @@ public record Former(
   }
 
   public static Former of(Resource old, Fields notes, Writer writer) {
-    return new Former(old.kind(), ownerOf(old), old.key(), old, notes, writer);
+    return new Former(old.kind(), ownerOf(old), old.key(), old, notes, writer, Resource.NO_KEY);
   }
 
   public static Former absent(Resource created, Writer writer) {
-    return new Former(created.kind(), ownerOf(created), created.key(), null, Fields.EMPTY, writer);
+    return absent(created, writer, Resource.NO_KEY);
+  }
+
+  public static Former absent(Resource created, Writer writer, int heirOf) {
+    return new Former(
+        created.kind(), ownerOf(created), created.key(), null, Fields.EMPTY, writer, heirOf);
   }
 
   static int ownerOf(Resource resource) {
@@ -58,6 +70,9 @@ public record Former(
   /** Leaves out the owner. The bytes are stored, and the reader must be told their length. */
   public void write(ByteBuf out) {
     Wire.writeVarLong(out.writeByte(writer.id()).writeByte(kind.id()), key);
+    if (kind == Kind.TENANT) {
+      Wire.writeVarLong(out, heirOf);
+    }
     if (resource != null) {
       notes.encode(out);
       ResourceCodec.write(out, resource);
@@ -69,8 +84,9 @@ public record Former(
     Writer writer = Writer.BY_ID.read(in);
     Kind kind = Kind.read(in);
     int key = Wire.readVarInt(in);
+    int heirOf = kind == Kind.TENANT ? Wire.readVarInt(in) : Resource.NO_KEY;
     Fields notes = in.isReadable() ? Fields.decode(in, Schema.of(kind).fields) : Fields.EMPTY;
     return new Former(
-        kind, owner, key, in.isReadable() ? ResourceCodec.read(in) : null, notes, writer);
+        kind, owner, key, in.isReadable() ? ResourceCodec.read(in) : null, notes, writer, heirOf);
   }
 }

@@ -32,6 +32,9 @@ public final class Rewind {
   /** For each interface id, the key of the latest port that had it on a switch. */
   private final Map<String, Integer> lastPlugged = new HashMap<>();
 
+  /** For each tenant that a revert has made, the deleted one that it put back. */
+  private final Map<Integer, Integer> forerunners = new HashMap<>();
+
   public Rewind(Catalog now) {
     this.now = now;
   }
@@ -53,6 +56,9 @@ public final class Rewind {
       last.remove(id);
       then.compute(id, (_, _) -> lives ? former : null);
     }
+    if (former.heirOf() != Resource.NO_KEY) {
+      forerunners.put(former.key(), former.heirOf());
+    }
     if (former.resource() instanceof Port port && port.binding() != null) {
       lastPlugged.putIfAbsent(port.ifaceId(), port.key());
     }
@@ -61,6 +67,7 @@ public final class Rewind {
   /** Goes on with one that began at the group which this has reached. */
   public void undo(Rewind earlier) {
     earlier.lastPlugged.forEach(lastPlugged::putIfAbsent);
+    forerunners.putAll(earlier.forerunners);
     earlier.last.values().forEach(this::undo);
     earlier.then.values().forEach(this::undo);
   }
@@ -73,6 +80,13 @@ public final class Rewind {
   /** Whether another of its tenant's ports has had a deleted port's interface since. */
   public boolean passedOn(Port deleted) {
     return lastPlugged.getOrDefault(deleted.ifaceId(), deleted.key()) != deleted.key();
+  }
+
+  /** Whether a tenant is the earlier one, or has come of it by reverts. */
+  public boolean continues(Resource tenant, Resource earlier) {
+    return Stream.iterate(tenant.key(), Objects::nonNull, forerunners::get)
+        .limit(1L + forerunners.size())
+        .anyMatch(key -> key == earlier.key());
   }
 
   /** The key that a tenant's name stood for, or {@link Resource#NO_KEY}. */

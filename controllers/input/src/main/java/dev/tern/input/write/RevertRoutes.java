@@ -113,14 +113,14 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
             .in("if_stamp");
       }
       var plan = new RevertPlan(from.rewind(), from.then(), old, call.access(), keepsPlacement);
-      var planned = new Planned(from, plan, reverting(stamp));
+      var planned = new Planned(from, plan, reverting(old.key(), stamp));
       latest = planned;
       return planned;
     }
 
-    private Reverting reverting(long stamp) {
+    private Reverting reverting(int earlierKey, long stamp) {
       String request = "%s %s %s %s".formatted(tenant, to, keepsPlacement, ifStamp);
-      return new Reverting(tenant, Digests.HASH.hashCharsToLong(request), stamp);
+      return new Reverting(tenant, earlierKey, Digests.HASH.hashCharsToLong(request), stamp);
     }
 
     private Command.Revert command(List<Operation> ops, Reverting reverting) {
@@ -148,7 +148,7 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
       if (problem == null || problem.temporary() || problem.code() == Code.UPGRADING) {
         return failedFuture(cause);
       }
-      return changes.refuse(call, command(List.of(), reverting(0)), problem);
+      return changes.refuse(call, command(List.of(), reverting(Resource.NO_KEY, 0)), problem);
     }
 
     private CompletableFuture<Response> tryOut(Planned planned) {
