@@ -55,8 +55,11 @@ class PastCommandsTest {
   }
 
   private void serve(HttpExchange exchange, int status) throws IOException {
-    keys.addAll(exchange.getRequestHeaders().getOrDefault("Idempotency-Key", List.of()));
-    moments.add(exchange.getRequestURI().getQuery().replaceFirst(".*\\b(at|to)=([^&]*).*", "$2"));
+    String query = exchange.getRequestURI().getQuery();
+    if (!query.equals("limit=1")) { // That only asks whether it is there.
+      keys.addAll(exchange.getRequestHeaders().getOrDefault("Idempotency-Key", List.of()));
+      moments.add(query.replaceFirst(".*\\b(at|to)=([^&]*).*", "$2"));
+    }
     StandIn.answer(
         exchange,
         status,

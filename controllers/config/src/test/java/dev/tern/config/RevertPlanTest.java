@@ -156,12 +156,20 @@ class RevertPlanTest {
       Rewind rewind = rewind(group, name);
       var leap = new Rewind(driver.catalog());
       Rewind.between(real, driver.catalog(), leap::undo);
-      for (Rewind each : List.of(rewind, leap)) {
+      var older = new Rewind(states.get((states.lastIndexOf(real) + states.size()) / 2));
+      var inTwo = new Rewind(driver.catalog());
+      for (int owner : List.of(Resource.SYSTEM_TENANT, tenant.key())) {
+        undo(older, group, owner);
+        undo(inTwo, older.now().position().group(), owner);
+      }
+      inTwo.undo(older.undone());
+      for (Rewind each : List.of(rewind, leap, inTwo)) {
         assertThat(shown(each.catalog(group, tenant.key()), name)).isEqualTo(shown(real, name));
         assertThat(shown(each.catalog(group, 0), "")).isEqualTo(shown(real, ""));
       }
       try {
         RevertPlan plan = plan(Caller.OPERATOR, rewind, group, name, false);
+        assertThat(plan(Caller.OPERATOR, inTwo, group, name, false).ops()).isEqualTo(plan.ops());
         Command.Revert command = command(Caller.OPERATOR, name, plan, null);
         JsonNode listed = Json.MAPPER.readTree(command.submit().change().toJson()).get("ops");
         Driver replaying = driver.copy();

@@ -1,17 +1,13 @@
 package dev.tern.daemon;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.tern.node.Libc;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 
 /**
  * Lets the threads for which all others wait go first, as far as the process's limits allow. The
@@ -40,15 +36,15 @@ final class Priorities {
     if (steps == 0) {
       return;
     }
-    int niceness = call("getpriority", PRIO_PROCESS, 0) - steps;
+    int niceness = Libc.call("getpriority", PRIO_PROCESS, 0) - steps;
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"));
         Arena arena = Arena.ofConfined()) {
       for (Path thread : threads) {
         if (nameOf(thread).matches(names)) {
           int id = Integer.parseInt(thread.getFileName().toString());
-          int policy = call("sched_getscheduler", id) | policyFlags;
-          call("sched_setscheduler", id, policy, arena.allocate(JAVA_INT));
-          call("setpriority", PRIO_PROCESS, id, niceness);
+          int policy = Libc.call("sched_getscheduler", id) | policyFlags;
+          Libc.call("sched_setscheduler", id, policy, arena.allocate(JAVA_INT));
+          Libc.call("setpriority", PRIO_PROCESS, id, niceness);
         }
       }
     }
@@ -59,25 +55,6 @@ final class Priorities {
       return Files.readString(thread.resolve("comm")).strip();
     } catch (IOException ended) {
       return "";
-    }
-  }
-
-  @SuppressWarnings("restricted")
-  private static int call(String function, Object... arguments) {
-    Linker linker = Linker.nativeLinker();
-    MemoryLayout[] types =
-        Stream.of(arguments)
-            .map(each -> each instanceof Integer ? JAVA_INT : ADDRESS)
-            .toArray(MemoryLayout[]::new);
-    try {
-      return (Integer)
-          linker
-              .downcallHandle(
-                  linker.defaultLookup().findOrThrow(function),
-                  FunctionDescriptor.of(JAVA_INT, types))
-              .invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call " + function, e);
     }
   }
 }

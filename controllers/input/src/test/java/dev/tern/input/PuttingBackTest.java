@@ -8,6 +8,7 @@ import dev.tern.input.api.CheckedApi;
 import dev.tern.input.api.CheckedApi.Reply;
 import dev.tern.launcher.Waiting;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -134,6 +135,29 @@ class PuttingBackTest {
       if (rival != saved) {
         operator.get("/v1/tenants/busy/ports/r" + round).expect(rival < saved ? 404 : 200);
       }
+    }
+  }
+
+  /** The log refuses a change that is 30 s old, and a busy day takes longer to read. */
+  @Test
+  void aSecondTryReadsOnlyTheGroupsSinceTheFirst(@TempDir Path own) throws IOException {
+    try (var lone = new Inputs(own, 1, Map.of())) {
+      CheckedApi api = lone.api(0);
+      api.addTenant("far");
+      long group =
+          api.change("", put("port", "far/p", "'subnet': 'web'")).ok().get("group").asLong();
+      List<ObjectNode> before = ports(api, "far", "");
+      api.send("DELETE", "/v1/tenants/far/ports/p", "").ok();
+      revert(api, "far", group + "&dry_run").ok();
+      Path past = own.resolve(lone.cluster().inputs().getFirst().name()).resolve("past");
+      try (var files = Files.list(past)) {
+        assertThat(files).isNotEmpty().allMatch(file -> file.toFile().delete());
+      }
+      api.change("", put("port", "far/later", "'subnet': 'web'")).ok();
+
+      revert(api, "far", group).ok();
+
+      assertThat(ports(api, "far", "")).isEqualTo(before);
     }
   }
 

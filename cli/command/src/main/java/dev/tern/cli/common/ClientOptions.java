@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -27,6 +26,10 @@ import picocli.CommandLine.Spec;
  */
 public final class ClientOptions {
   private static final Duration ONE_CONTROLLER = Duration.ofSeconds(5);
+
+  /** A controller undoes every group since, and a busy day takes it over a minute. */
+  private static final Duration RECALL = Duration.ofMinutes(3);
+
   private static final Duration NOTICE_AFTER = Duration.ofSeconds(2);
   private static final Duration NOTICE_EVERY = Duration.ofSeconds(5);
 
@@ -142,7 +145,8 @@ public final class ClientOptions {
   public <T> T whereKept(Duration serverWait, Function<TernClient, T> work) {
     RuntimeException failure;
     ApiAccess all;
-    try (TernClient any = connect(serverWait)) {
+    Duration wait = patience == null ? serverWait.plus(RECALL) : serverWait;
+    try (TernClient any = connect(wait)) {
       all = any.access();
       try {
         return work.apply(any);
@@ -151,9 +155,9 @@ public final class ClientOptions {
       }
     }
     for (int i = 0; all.api().size() > 1 && i < all.api().size(); i++) {
-      try (var one =
-          new TernClient(
-              all.only(i), Objects.requireNonNullElse(patience, ONE_CONTROLLER).plus(serverWait))) {
+      try (var probe = new TernClient(all.only(i), ONE_CONTROLLER);
+          var one = connect(all.only(i), wait)) {
+        var _ = probe.once("/v1/tenants?limit=1");
         return work.apply(one);
       } catch (RefusedException refused) {
         var _ = ifGone(refused);

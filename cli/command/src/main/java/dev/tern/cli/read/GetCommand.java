@@ -9,6 +9,7 @@ import dev.tern.cli.common.ResourceFinder;
 import dev.tern.cli.common.ResourceTables;
 import dev.tern.cli.common.TenantOption;
 import dev.tern.cli.common.TypedTime;
+import dev.tern.client.TernClient;
 import dev.tern.config.field.ResourceName;
 import dev.tern.daemon.ExitCode;
 import dev.tern.model.Kind;
@@ -126,10 +127,14 @@ public final class GetCommand implements Callable<Integer> {
     if (awaitUp && at != null) {
       throw new IllegalArgumentException("give --at or --wait-up, not both");
     }
-    String moment = at == null ? null : TypedTime.moment("--at", at);
-    return client.whereKept(
-        awaitUp ? timeout : Duration.ZERO,
-        api -> show(new ResourceFinder(api, "", moment), kind, all));
+    if (at != null) {
+      String moment = TypedTime.moment("--at", at);
+      return client.whereKept(
+          Duration.ZERO, api -> show(new ResourceFinder(api, "", moment), kind, all));
+    }
+    try (TernClient api = client.connect(awaitUp ? timeout : Duration.ZERO)) {
+      return show(new ResourceFinder(api), kind, all);
+    }
   }
 
   private int show(ResourceFinder finder, Kind kind, boolean all) {

@@ -97,7 +97,7 @@ public final class Drafts {
   private @Nullable SubnetMove move;
   private BudgetSpending.@Nullable Tab tab;
 
-  /** Whether a {@link RevertPlan} has made the operations, which are then as an operator's. */
+  /** Whether a {@link RevertPlan} has made the operations. */
   boolean planned;
 
   private boolean lone;
@@ -130,7 +130,7 @@ public final class Drafts {
     taken = new ArrayList<>(ops.size());
     for (Operation op : ops) {
       try {
-        if (planned) {
+        if (isVetted(op)) {
           access.checkRead(op.target());
         } else {
           access.checkWrite(op);
@@ -174,6 +174,14 @@ public final class Drafts {
   <T> void spellOut(Draft draft, Field<T> field, T value) {
     Operation op = taken.get(draft.writtenBy);
     taken.set(draft.writtenBy, op.withFields(op.fields().with(field, value)));
+  }
+
+  /**
+   * Whether the operation may set what only operators can. A plan knows what a tenant may have back
+   * of its ports' places and of its restraints, and of no other such field.
+   */
+  private boolean isVetted(Operation op) {
+    return planned && (op.target().kind() == Kind.PORT || op.target().kind() == Kind.TENANT);
   }
 
   boolean byOperator() {
@@ -276,7 +284,7 @@ public final class Drafts {
     if (!draft.live && op.verb() != Verb.PUT) {
       throw missing(op.target());
     }
-    if (!access.isOperator() && !planned && op.target().kind() == Kind.PORT) {
+    if (!access.isOperator() && !isVetted(op) && op.target().kind() == Kind.PORT) {
       op = Feature.LAPSED_RESTRAINTS.at(level) ? PortEdits.withoutLapsedRestraints(op, draft) : op;
       PortEdits.checkLock(op, draft);
     }
@@ -293,7 +301,7 @@ public final class Drafts {
       delete(draft, op.cascade());
       return op;
     }
-    Operation full = access.isOperator() || planned ? op : asOperator(op, draft);
+    Operation full = access.isOperator() || isVetted(op) ? op : asOperator(op, draft);
     write(draft, full);
     return full;
   }

@@ -21,6 +21,13 @@ import org.jspecify.annotations.Nullable;
  * differs between the two states, and belongs to one thread at a time.
  */
 public final class Rewind {
+  /** What a finished one has undone, from that group back. It keeps no whole state in memory. */
+  public record Undone(
+      long group,
+      List<Former> formers,
+      Map<String, Integer> lastPlugged,
+      Map<Integer, Integer> forerunners) {}
+
   private final Catalog now;
 
   /** By {@link Store#id}, the earliest so far. */
@@ -65,11 +72,15 @@ public final class Rewind {
   }
 
   /** Goes on with one that began at the group which this has reached. */
-  public void undo(Rewind earlier) {
+  public void undo(Undone earlier) {
     earlier.lastPlugged.forEach(lastPlugged::putIfAbsent);
     forerunners.putAll(earlier.forerunners);
-    earlier.last.values().forEach(this::undo);
-    earlier.then.values().forEach(this::undo);
+    earlier.formers.forEach(this::undo);
+  }
+
+  public Undone undone() {
+    var formers = Stream.concat(last.values().stream(), then.values().stream()).toList();
+    return new Undone(now.position().group(), formers, lastPlugged, forerunners);
   }
 
   /** How a resource of the earlier state was when it was deleted, or null if it still exists. */

@@ -1,14 +1,9 @@
 package dev.tern.consensus.disk;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
+import dev.tern.node.Libc;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,32 +96,9 @@ final class Reserve {
   /** Java cannot allocate without writing. If this fails, the file's size shows it. */
   private static void allocate(Path file, long bytes) {
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor =
-          call(
-              "open",
-              FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
-              arena.allocateFrom(file.toString()),
-              O_WRONLY);
-      call(
-          "posix_fallocate",
-          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG),
-          descriptor,
-          0L,
-          bytes);
-      call("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
-    }
-  }
-
-  @SuppressWarnings("restricted")
-  private static int call(String function, FunctionDescriptor type, Object... arguments) {
-    Linker linker = Linker.nativeLinker();
-    try {
-      return (Integer)
-          linker
-              .downcallHandle(linker.defaultLookup().findOrThrow(function), type)
-              .invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call " + function, e);
+      int descriptor = Libc.call("open", arena.allocateFrom(file.toString()), O_WRONLY);
+      Libc.call("posix_fallocate", descriptor, 0L, bytes);
+      Libc.call("close", descriptor);
     }
   }
 }

@@ -29,7 +29,7 @@ public final class PastStates {
   /** One tenant's earlier state, and the way to it from a later one. */
   public record Recalled(Rewind rewind, Catalog then, int tenant) {}
 
-  private record Page(String tenant, Catalog then) {}
+  private record Kept(String name, Catalog then, int tenant, Rewind.Undone undone) {}
 
   private interface Job<T> {
     T run(PastSearch search, Catalog now) throws IOException;
@@ -39,8 +39,11 @@ public final class PastStates {
   private final PastTrail trail;
   private final Workers workers;
 
-  /** The next page of a list wants the same. */
-  private volatile SoftReference<Page> lastRead = new SoftReference<>(null);
+  /**
+   * The next page of a list wants the same. So does a revert after its diff, and the retry of one
+   * that took so long to work out that the log called it late.
+   */
+  private volatile SoftReference<Kept> last = new SoftReference<>(null);
 
   public PastStates(Configuration configuration, PastTrail trail, Workers workers) {
     this.configuration = configuration;
@@ -72,15 +75,10 @@ public final class PastStates {
         call,
         (search, now) -> {
           long group = groupOf(search, moment, now.position());
-          Page page = lastRead.get();
-          if (page == null
-              || !page.tenant.equals(tenant)
-              || !page.then.position().equals(new Position(now.position().cluster(), group, 0))) {
-            page = new Page(tenant, recall(search, now, group, tenant).then);
-            lastRead = new SoftReference<>(page);
-          }
-          checkOwn(call.access(), page.then, moment);
-          return query.apply(page.then);
+          Kept kept = kept(now, group, tenant);
+          Catalog then = kept == null ? recall(search, now, group, tenant).then : kept.then;
+          checkOwn(call.access(), then, moment);
+          return query.apply(then);
         });
   }
 
@@ -98,10 +96,13 @@ public final class PastStates {
     return withSearch(
         call,
         (search, now) -> {
-          Recalled past =
+          long group =
               earlier == null
-                  ? recall(search, now, groupOf(search, moment, now.position()), tenant)
-                  : catchUp(search, now, earlier);
+                  ? groupOf(search, moment, now.position())
+                  : earlier.then.position().group();
+          Kept kept = earlier == null ? kept(now, group, tenant) : keep(tenant, earlier);
+          Recalled past =
+              kept == null ? recall(search, now, group, tenant) : catchUp(search, now, kept);
           checkOwn(call.access(), past.then, moment);
           return job.apply(past);
         });
@@ -141,25 +142,38 @@ public final class PastStates {
     return group;
   }
 
-  private static Recalled recall(PastSearch search, Catalog now, long group, String name)
+  private @Nullable Kept kept(Catalog now, long group, String tenant) {
+    Kept kept = last.get();
+    return kept != null
+            && kept.name.equals(tenant)
+            && kept.then.position().equals(new Position(now.position().cluster(), group, 0))
+            && kept.undone.group() <= now.position().group()
+        ? kept
+        : null;
+  }
+
+  private static Kept keep(String name, Recalled past) {
+    return new Kept(name, past.then, past.tenant, past.rewind.undone());
+  }
+
+  private Recalled recall(PastSearch search, Catalog now, long group, String name)
       throws IOException {
     var rewind = new Rewind(now);
     search.undo(rewind, group, Resource.SYSTEM_TENANT);
     int tenant = name.isEmpty() ? Resource.NO_KEY : rewind.tenantCalled(name);
-    if (tenant == Resource.NO_KEY) {
-      return new Recalled(rewind, rewind.catalog(group, Resource.SYSTEM_TENANT), tenant);
+    if (tenant != Resource.NO_KEY) {
+      search.undo(rewind, group, tenant);
     }
-    search.undo(rewind, group, tenant);
-    return new Recalled(rewind, rewind.catalog(group, tenant), tenant);
+    var past = new Recalled(rewind, rewind.catalog(group, tenant), tenant);
+    last = new SoftReference<>(keep(name, past));
+    return past;
   }
 
-  private static Recalled catchUp(PastSearch search, Catalog now, Recalled earlier)
-      throws IOException {
+  private static Recalled catchUp(PastSearch search, Catalog now, Kept earlier) throws IOException {
     var rewind = new Rewind(now);
-    long group = earlier.rewind.now().position().group();
-    search.undo(rewind, group, Resource.SYSTEM_TENANT);
-    search.undo(rewind, group, earlier.tenant);
-    rewind.undo(earlier.rewind);
+    search.undo(rewind, earlier.undone.group(), Resource.SYSTEM_TENANT);
+    search.undo(rewind, earlier.undone.group(), earlier.tenant);
+    rewind.undo(earlier.undone);
     return new Recalled(rewind, earlier.then, earlier.tenant);
   }
 
