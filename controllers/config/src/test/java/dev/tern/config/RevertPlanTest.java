@@ -352,7 +352,7 @@ class RevertPlanTest {
     var second = new Rewind(driver.catalog());
     undo(second, first.now().position().group(), Resource.SYSTEM_TENANT);
     undo(second, first.now().position().group(), driver.key("tenant acme"));
-    second.undo(first);
+    second.undo(first.undone());
     RevertPlan plan = plan(ACME, second, start, "acme", false);
     assertThat(plan.ops()).isEqualTo(revert(ACME, false, "key").submit().change().ops());
     Command.Revert again = command(ACME, "acme", plan, "key");

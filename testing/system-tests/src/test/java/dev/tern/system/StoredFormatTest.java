@@ -140,6 +140,22 @@ class StoredFormatTest {
     }
   }
 
+  /** The group is from before the snapshot, so no replay writes this part of the past again. */
+  @Test
+  void theStoredPastIsRead(@TempDir Path dir) throws IOException {
+    Path stored = RESOURCES.resolve("format-9");
+    try (Ports ports = Ports.reserve(SoleInput.PORTS)) {
+      var cluster = SoleInput.cluster(ports, new Tuning(Map.of("past_hours", 876_000L)));
+      lay(stored.resolve("data"), cluster, dir);
+      try (var _ = SoleInput.witness(cluster);
+          var _ = InputController.start(cluster, cluster.inputs().getFirst().name(), data, false);
+          var client = client(cluster)) {
+        JsonNode expected = Json.MAPPER.readTree(stored.resolve("past.json"));
+        assertThat(listed(client, expected)).isEqualTo(expected);
+      }
+    }
+  }
+
   /**
    * Each log ends with a change at which release 0.4.0 stopped: it deletes something in use, beside
    * a write that leads to it.
