@@ -9,6 +9,7 @@ import dev.tern.launcher.Fault;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -47,7 +48,8 @@ class FullDiskTest {
             "--chassis=1",
             "--set=log_segment_bytes=32768",
             "--set=snapshot_after_bytes=131072",
-            "--set=audit_bytes=65536");
+            "--set=audit_bytes=65536",
+            "--set=past_bytes=65536");
     ledger = new Ledger(cluster.client());
     List<Node> controllers = cluster.local().controllers();
     cluster.chaos().inflict(Fault.KILL, controllers);
@@ -126,21 +128,21 @@ class FullDiskTest {
   }
 
   @Test
-  void itWarnsWhileThereIsRoomAndGivesUpTheAuditTrailFirst() throws IOException {
+  void itWarnsWhileThereIsRoomAndGivesUpTheAuditTrailAndThePastFirst() throws IOException {
     Node node = inputs().getFirst();
-    Path trail = Path.of(node.data(), "audit");
+    List<File> trails = List.of(new File(node.data(), "audit"), new File(node.data(), "past"));
     await(
         () -> {
           ledger.write(100);
-          return Files.exists(trail) && trail.toFile().list().length > 2;
+          return trails.stream().allMatch(trail -> trail.exists() && trail.list().length > 2);
         });
-    add(node, trail.toFile().getUsableSpace() - (8 << 20));
+    add(node, trails.getFirst().getUsableSpace() - (8 << 20));
     awaitAdvice(node, "its disk has only");
     assertThat(fatalLosses()).doesNotContain("input-1", "input-2");
     BooleanSupplier givenUp =
         () -> {
           fill(node);
-          return trail.toFile().list().length == 1;
+          return trails.stream().allMatch(trail -> trail.list().length == 1);
         };
     assertThat(Waiting.until(Duration.ofSeconds(10), givenUp)).isTrue();
   }
