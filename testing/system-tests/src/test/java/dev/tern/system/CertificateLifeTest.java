@@ -93,7 +93,7 @@ class CertificateLifeTest {
     cluster.chaos().restart(renewed);
     awaitStatus("the certificate of logical-0 expires on");
 
-    certs("--renew");
+    assertThat(certs("--renew")).contains("with no restart").doesNotContain("one at a time");
     for (Node node : renewed) {
       assertThat(Waiting.until(LIMIT, () -> daysLeft(List.of(node)) > 3600)).isTrue();
       String lastsAYear =
@@ -160,11 +160,11 @@ class CertificateLifeTest {
     }
   }
 
-  private void certs(String... options) {
+  private String certs(String... options) {
     var words =
         new ArrayList<>(List.of("certs", "--cluster", dir.resolve(Deployment.FILE).toString()));
     words.addAll(List.of(options));
-    Cli.run(words.toArray(String[]::new)).ok();
+    return Cli.run(words.toArray(String[]::new)).ok().out();
   }
 
   private void shorten(String name, int days) throws Exception {

@@ -173,7 +173,10 @@ class FullDiskTest {
     cluster.chaos().mend(List.of(full));
     await(
         () -> {
-          ledger.write(100);
+          // Far behind, it would need a snapshot as soon as its trails gave it a little room.
+          if (status().at("/nodes/" + inputs().indexOf(full) + "/lag").asLong(1) == 0) {
+            ledger.write(100);
+          }
           return status().toString().contains("has not finished a write");
         });
   }

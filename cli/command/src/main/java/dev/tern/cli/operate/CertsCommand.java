@@ -127,8 +127,11 @@ public final class CertsCommand implements Runnable {
           }
           if (renew || step != null) {
             out.println(
-                "Copy the new files to their nodes, each certificate with its key, and restart the"
-                    + " controllers one at a time.");
+                "Copy the new files to their nodes, each certificate with its key"
+                    + (step != null
+                        ? ", and restart the controllers one at a time."
+                        : ". A controller whose old one has expired, or ends within 90 days, takes"
+                            + " it up with no restart; restart none until all have theirs."));
           }
         });
   }
