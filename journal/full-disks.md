@@ -28,10 +28,22 @@ Only the last was built.
 ## Limits
 
 - Space that is freed can go to whoever is filling the disk, and on ext4 to the share that is kept for root. File systems that compress or copy on write may hold nothing for the reserve. The member then waits.
-- A member that needs a whole snapshot from the leader, with its kept answers, may need more than the reserve.
+- The copy of a leader's snapshot does not draw on the reserve, so a full member that needs one waits for room.
 - A file system that reports a lack of room only at the sync, as NFS does, still stops the controller.
 - A folder's first start with this release needs room, since it has no reserve yet.
 
 ## Tests
 
 `FullDiskTest` gives each controller a disk of 64 MB. It replaces `InputFaultsTest.aFullDiskStopsThatControllerOnly`, which demanded the exit.
+
+Three stories were also played once each on nine controllers in three zones, on four cores, with clients that wait for `installed`. No acknowledged change was lost, and no controller exited.
+
+| Story | Seen |
+| --- | --- |
+| The leader's syncs take 50, 300 and 1,500 ms | The slowest change took 98 ms, since the followers are a majority. At 300 ms the status named the disk, and said that neither other member could be lost |
+| It takes 300 ms, and a follower is paused | Changes took 3.5 s, and 6.9 s at worst with tries at the paused one |
+| The leader's disk of 24 MB is full | The slowest took 132 ms |
+| All three are full, and then freed | Changes got 503s, reads and a backup worked, and all resumed with no restart |
+| All certificates expire, and are renewed | Clients that check were refused. The cluster went on installing. After the renewal, restarting all nine in turn delayed no change by more than 448 ms |
+
+`tern certs --renew` still advised restarts, which the manual forbids. It no longer does.

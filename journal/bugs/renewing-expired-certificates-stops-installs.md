@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** [It takes up a renewed certificate by itself](../certificates.md#renewing-with-no-restart), and keeps its open links.
 
-**Test.** `CertificateLifeTest.controllersTakeUpRenewedCertificatesWithNoRestart`. Its certificates are about to expire, and have not yet.
+**Test.** `CertificateLifeTest.controllersTakeUpRenewedCertificatesWithNoRestart`. Its certificates are about to expire. [A run with expired ones](../full-disks.md#tests) went well too.
