@@ -23,6 +23,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [giant-tables-take-long-to-read](giant-tables-take-long-to-read.md): After all chassis controllers restart, a very large tenant's own changes can pass 10 s
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
 - [heir-can-have-its-forerunners-identity](heir-can-have-its-forerunners-identity.md): An heir of an address pair can have an earlier holder's identity
+- [hung-member-delays-an-election](hung-member-delays-an-election.md): An election waits up to 10 s for a member with the longest log that hangs
 - [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, UDP-Lite passes no gateway
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
@@ -37,7 +38,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
 - [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): IPv4 packets of protocol 58 pass no gateway, and their fragments no group
 - [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
-- [reachable-member-is-outvoted-by-a-rollback](reachable-member-is-outvoted-by-a-rollback.md): A machine that is rolled back with its memory can help to undo a change that a member in reach still has
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
@@ -487,6 +487,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [racing-requests-pass-the-refusal](racing-requests-pass-the-refusal.md): Two requests together made what Tern cannot hold
 - [range-listers-mark-each-other](range-listers-mark-each-other.md): Under Neutron, many ports with a range as a pair kept the driver busy for ever
 - [reachable-drain-waits-for-dead-switch](reachable-drain-waits-for-dead-switch.md): `drain --wait-reachable` waited for dead switches
+- [reachable-member-is-outvoted-by-a-rollback](reachable-member-is-outvoted-by-a-rollback.md): A machine that is rolled back with its memory can help to undo a change that a member in reach still has
 - [reached-on-a-cut-off-replicas-word](reached-on-a-cut-off-replicas-word.md): An input controller that hears only a cut-off chassis replica says reached too early
 - [reached-skips-busy-switch](reached-skips-busy-switch.md): `reached` left out a switch that was only busy
 - [read-only-certificate-raises-an-alarm](read-only-certificate-raises-an-alarm.md): A certificate on a read-only mount raised a lasting alarm

@@ -1,6 +1,6 @@
 # A machine that is rolled back with its memory can help to undo a change that a member in reach still has
 
-Status: open
+Status: fixed
 
 **Found by** an attempt to break [the proof of the limit on rollbacks](rolled-back-machine-votes-away-change.md).
 
@@ -11,7 +11,7 @@ Those two had a tenth of a's election timeout. With half of it, and a link from 
 **Cause.** The proof has the member with the change down. Here it runs, but two votes of three are enough, and after its restart it does not know that its last entry was committed.
 The guarantees assume only that some input controller in reach has the change. That is enough after a reboot, when the gate hears every member.
 
-**The part that is fixed.** Every majority that loses the change includes the machine that went back, and that machine needs new links. Each hello already says where its sender's log ends, also in 0.7.0.
+**The first fix.** Every majority that loses the change includes the machine that went back, and that machine needs new links. Each hello already says where its sender's log ends, also in 0.7.0.
 So for 10 s after a hello, a member grants no vote to a log that is behind it, and counts none for such a log of its own (`RaftCalls.outranked`).
 That holds only while the peer is heard, is a voter, is not refuted, and has an open gate or can get one. A log of an earlier era does not count.
 A member's first hellos used to show an empty log, until its first tick. No message changed, and the model was left alone, since the rule only withholds votes.
@@ -26,11 +26,19 @@ A member's first hellos used to show an empty log, until its first tick. No mess
 
 The cost: a better log that cannot win delays an election by up to 10 s after its link was made.
 
-**What is left.** Only the first has a test.
+**The second fix** closed the three cases that this left.
 
-- The member with the change does not win within those 10 s. If it has rebooted, it cannot until a witness answers. The others would have to fetch its entries.
-- The other two link and elect before the machine that went back has its hello. A hearing would have to dial the members too.
-- The machine resumes as leader, and so holds no election. It could step down on a hello of its own term that is beyond its log.
-- The machine that went back runs 0.7.0, and the candidate does too, or has an old link.
+| Case | Now | Rejected |
+| --- | --- | --- |
+| The member with the change has rebooted, and cannot lead until a witness answers | Its answers to pings say so, and its 10 s begin only then. The wait costs little: it needs every lower controller to be away, when nothing could be installed | Letting it lead on the vote of a member that has not rebooted. That seems as safe, but breaks the plain rule for reboots. Fetching its entries needs a second way for entries to travel |
+| The other two link and elect before its hello comes | A new link carries votes and entries only once each other voter has answered a ping or refused a dial that began after it, or for 500 ms has not (`VoterRollCall`). An election over old links still waits for nobody | Counting any frame as a sign of life. A resumed machine can find old ones in its buffers |
+| The machine resumes as leader | A hello gives the digest of its log's last entry. A leader that lacks an entry of its own term steps down, and stands no more while that peer is linked (`ForgottenEntries`) | Only stepping down. What it has appended since makes its log the longer, so it would win again. Taking the hello for a receipt: the entry may never have been committed, and the log would then be in doubt for good |
 
-**Tests.** `WitnessedTest.withNoWitnessTheMemberWithTheChangeIsEnough` passes. `aBetterLogThatCannotWinBlocksNoElectionForGood` shows the election after the 10 s, and the loss.
+The cost is up to two ticks for each new link, and 500 ms while another voter is silent.
+
+A member that hangs for 10 s, or is silent for 500 ms, counts as down, which is [the limit](rolled-back-machine-votes-away-change.md). So does the loss while the machine that went back runs 0.7.0.
+The author of this fix has not had the argument checked, and no test images a process's memory.
+
+**Tests.** In `WitnessedTest`: `withNoWitnessTheMemberWithTheChangeIsEnough`, `theMemberWithTheChangeIsWaitedForUntilItHasHeardAWitness`, `overNewLinksASilentMemberIsGivenTimeToShowItsLog` and `aBetterLogThatCannotWinBlocksNoElectionForGood`.
+The last was the expected failure, with a rebooted member. It asked for both an election within a minute and the change, and now has a hung member and asks for the election. `ForkedLogTest.aResumedLeadersLongerLogDoesNotWinAgainstAMemberInReach`.
+`tools/mutants 1 giving-way-to-a-better-log waiting-for-a-rebooted-better-log calling-the-roll minding-forgotten-entries`.

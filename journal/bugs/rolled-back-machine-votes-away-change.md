@@ -36,7 +36,7 @@ changes at a restore. That was not built: the test machine has no such device.
 | A counter outside the image: the host's generation counter, or a TPM | This does break the first step, but only on such hardware. A virtual TPM's state can go back with the image. The test machine has no `/dev/vmclock0` |
 | After a reboot, wait for a witness | It [works](../failing-closed.md), for copies of all disks whose witnesses are only away. It does nothing for a machine whose memory went back too, or for a stale member that never rebooted and leads the copies |
 
-The proof stands for Tern's promises and ordinary hardware, and the guarantees state it as an assumption. It does not cover [a member in reach that has the change](reachable-member-is-outvoted-by-a-rollback.md).
+The proof stands for Tern's promises and ordinary hardware, and the guarantees state it as an assumption. [A member in reach that has the change](reachable-member-is-outvoted-by-a-rollback.md) is enough.
 
 **Test.** `WitnessedTest` and `NewHistoryTest.aMachineThatIsRolledBackWithItsMemoryLosesNothing`. `whatARolledBackMachineLosesWithEveryReceiptStaysOnTheSwitchAndIsReported` shows what holds past the limit.
 `NewHistoriesTest.aLogInDoubtDoesNotReplaceTheOneThatHasTheLostChanges` recovers the change.

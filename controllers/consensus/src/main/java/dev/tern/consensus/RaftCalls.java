@@ -163,7 +163,8 @@ final class RaftCalls {
   /**
    * Whether a member in reach has a better log than this candidate. If this machine was rolled
    * back, it may once have saved that log's entries. It then needed new links, whose hellos tell of
-   * them, so nobody is asked or waited for. What an earlier era lost has been given up.
+   * them, so an election over old links waits for nobody. What an earlier era lost has been given
+   * up.
    */
   private boolean outranked(RequestVoteRequest vote) {
     LogEnd best = peers.bestLogInReach();
@@ -240,7 +241,7 @@ final class RaftCalls {
 
   void receive(PeerLink from, Message request, RpcRequestClosure done) {
     gate.saved(folder.promises().log());
-    if (!admits(request)) {
+    if (!admits(from, request)) {
       if (request instanceof RequestVoteRequest && gate.mayFollow()) {
         // A candidate whose term is behind can learn that from nobody else.
         long term = folder.promises().term();
@@ -290,9 +291,10 @@ final class RaftCalls {
     return !installs.isEmpty();
   }
 
-  private boolean admits(Message request) {
+  private boolean admits(PeerLink from, Message request) {
     return switch (request) {
-      case RequestVoteRequest vote -> gate.mayVote(vote.getTerm(), logOf(vote)) && !outranked(vote);
+      case RequestVoteRequest vote ->
+          gate.mayVote(vote.getTerm(), logOf(vote)) && from.rollCalled() && !outranked(vote);
       case AppendEntriesRequest append ->
           (append.getEntriesCount() > 0 ? takesLogOf(append.getTerm()) : gate.mayFollow())
               && matching.admits(append);

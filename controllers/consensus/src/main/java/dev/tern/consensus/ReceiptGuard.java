@@ -65,6 +65,7 @@ final class ReceiptGuard {
   private List<Endpoint> dialed;
   private final ReceiptComparison receiptComparison = new ReceiptComparison(this::has);
   private final Set<PeerLink> cleared = new HashSet<>();
+  private final ForgottenEntries forgotten;
 
   /** The input controllers that this member's folder or cluster file names. */
   private final Set<String> known;
@@ -80,6 +81,10 @@ final class ReceiptGuard {
   private long answeredNanos = System.nanoTime();
   private volatile boolean witnessed = true;
   private @Nullable Receipt refutation;
+
+  /** A peer with an entry that this member wrote and has forgotten. */
+  private @Nullable String reminder;
+
   private volatile boolean refuted;
   private volatile boolean alone = true;
 
@@ -104,6 +109,8 @@ final class ReceiptGuard {
     this.folder = folder;
     this.applier = applier;
     this.peers = peers;
+    forgotten = new ForgottenEntries(node);
+    peers.digestBy(forgotten::digestAt);
 
     witnesses =
         new WitnessLinks(
@@ -196,6 +203,8 @@ final class ReceiptGuard {
   }
 
   void linked(PeerLink link) {
+    forgotten.linked(link);
+    judge();
     afterHearing(
         () -> {
           cleared.add(link);
@@ -237,6 +246,7 @@ final class ReceiptGuard {
   /** Call at each tick. */
   void review() {
     needsWitness &= node.getLeaderId() == null || node.isLeader();
+    peers.noteAwaitsWitness(needsWitness);
     if (!postponed.isEmpty() && !machine.awaitsCallers() && !needsWitness) {
       postponed.forEach(this::afterHearing);
       postponed.clear();
@@ -267,9 +277,13 @@ final class ReceiptGuard {
     boolean follows = node.getLeaderId() != null && !node.isLeader();
     refutation = follows ? null : receiptComparison.refutation(disk, voters);
     witnesses.keepAsking(!follows);
-    refuted = refutation != null;
-    if (refutation != null && node.isLeader()) {
-      if (refutation.term() < disk.term()) {
+    if (node.isLeader()) {
+      forgotten.leads(disk.term());
+    }
+    reminder = follows ? null : forgotten.holder(peers.links());
+    refuted = refutation != null || reminder != null;
+    if (refuted && node.isLeader()) {
+      if (refutation != null && refutation.term() < disk.term()) {
         LOG.error("the log has lost saved changes: {}", evidence(refutation));
         // It won unwitnessed. Its log now outranks the true one, which it must never replace.
         peers.raise(new LogDoubt(Eras.of(disk.term()), evidence(refutation)));
@@ -285,7 +299,7 @@ final class ReceiptGuard {
 
   /** Whether to ask for a vote on this link, or to send a leader's messages. */
   boolean clears(PeerLink link) {
-    return cleared.contains(link) && !refuted;
+    return cleared.contains(link) && link.rollCalled() && !refuted;
   }
 
   /** For any thread. */
@@ -295,7 +309,12 @@ final class ReceiptGuard {
 
   /** What it lacks, for the operator; or empty. */
   String lack() {
-    return refutation == null ? "" : evidence(refutation);
+    if (refutation != null) {
+      return evidence(refutation);
+    }
+    return reminder == null
+        ? ""
+        : "%s has an entry that %s has forgotten".formatted(reminder, self);
   }
 
   /** For any thread. */

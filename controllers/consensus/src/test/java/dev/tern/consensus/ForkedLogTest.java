@@ -109,6 +109,28 @@ class ForkedLogTest {
     assertThat(members.read("a")).containsExactly("before", "saved", "too", "after");
   }
 
+  /** The leader runs throughout. It appends two entries, where a follower has a forgotten one. */
+  @Test
+  void aResumedLeadersLongerLogDoesNotWinAgainstAMemberInReach() throws IOException {
+    members = new Members(root, Map.of("election_timeout_ms", 1000L), "a", "b", "c");
+    members.slowDown(1L << 30);
+    members.found();
+    LogEnd before = save("before");
+    String resumed = members.leader();
+    List<String> others = members.others(resumed);
+    members.hold(List.of(resumed), others);
+    for (int stray = 1; stray <= 2; stray++) {
+      long index = before.index() + stray;
+      var _ = members.propose(resumed, "stray");
+      members.await("its entry", () -> members.log(resumed).status().lastIndex() >= index);
+    }
+    members.stop(others.getFirst(), others.getLast());
+    rewrite(others.getFirst(), new LogEnd(before.term(), before.index() + 1), "saved");
+    members.heal();
+    members.start(others.getFirst(), others.getLast());
+    assertThat(members.read(resumed)).startsWith("before", "saved");
+  }
+
   /** Nothing of the leader's log is left to hold them against, but its snapshot's last entry. */
   @Test
   void theyMakeWayForASnapshotToo() throws IOException {

@@ -7,8 +7,8 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.NoteFile;
 import dev.tern.consensus.jraft.JRaftInternals;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
+import dev.tern.consensus.net.PeerLink;
+import dev.tern.consensus.net.Peers;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.platform.commons.util.ReflectionUtils;
 
 /** Real members that have gone back unawares, and one lower controller that knows better. */
 class WitnessedTest {
@@ -138,17 +139,51 @@ class WitnessedTest {
     assertThat(members.read("b")).contains("saved");
   }
 
-  /** It has rebooted, and so leads nobody without a witness. */
+  /** It has rebooted, and so leads nobody without a witness. The one that comes knows nothing. */
   @Test
-  @KnownBug(value = "reachable-member-is-outvoted-by-a-rollback", sometimes = true)
-  void aBetterLogThatCannotWinBlocksNoElectionForGood() throws IOException {
+  void theMemberWithTheChangeIsWaitedForUntilItHasHeardAWitness() throws IOException {
     rollBackWithMemory();
     members.hideWitness();
     members.loseNote("a");
     members.start("a", "b", "c");
-    var read = members.read("b");
-    assertThat(read).startsWith("before");
-    KnownBugs.demand(() -> assertThat(read).contains("saved"));
+    Pause.sleep(Duration.ofSeconds(12));
+    assertThat(members.machine("b").terms).as("terms that it has applied").hasValue(0);
+    members.startWitness("chassis");
+    assertThat(members.read("b")).contains("before", "saved");
+  }
+
+  /** A thread of it hangs, so it counts as down. */
+  @Test
+  void aBetterLogThatCannotWinBlocksNoElectionForGood() throws IOException {
+    rollBackWithMemory();
+    members.hideWitness();
+    members.start("a");
+    var freed = members.holdWitnessLinks();
+    try {
+      members.start("b", "c");
+      members.save("b", "after");
+      assertThat(members.leader()).isNotEqualTo("a");
+    } finally {
+      freed.complete(null);
+    }
+  }
+
+  @Test
+  void overNewLinksASilentMemberIsGivenTimeToShowItsLog() throws IOException {
+    rollBackWithMemory();
+    members.hideWitness();
+    members.slowDown(1L << 30);
+    members.hold(List.of("a"), List.of("b", "c"));
+    members.start("a", "b", "c");
+    members.await("a term", () -> members.machine("b").terms.get() > 0);
+    long elected = System.nanoTime();
+    PeerLink link = members.part("b", "peers", Peers.class).link("c");
+    long linked =
+        (long)
+            ReflectionUtils.tryToReadFieldValue(PeerLink.class, "helloNanos", link)
+                .toOptional()
+                .orElseThrow();
+    assertThat(Duration.ofNanos(elected - linked)).isGreaterThan(Duration.ofMillis(500));
   }
 
   @Test

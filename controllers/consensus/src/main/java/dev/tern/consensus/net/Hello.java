@@ -14,6 +14,7 @@ import java.util.Map;
  * @param succeeds the life whose place it means to take
  * @param log its log's end, if that log makes it a voter
  * @param side whether the link is a {@link Peers#sideLink}
+ * @param digest of the log's last entry, or 0
  */
 record Hello(
     String name,
@@ -22,7 +23,8 @@ record Hello(
     Map<String, Long> lives,
     long succeeds,
     LogEnd log,
-    boolean side) {
+    boolean side,
+    long digest) {
   private static final int VERSION = 1;
 
   void write(ByteBuf out) {
@@ -30,6 +32,7 @@ record Hello(
     out.writeLong(process).writeLong(cluster).writeBoolean(true); // That it answers pings.
     Wire.writeNumbersByName(out, lives);
     out.writeLong(succeeds).writeLong(log.term()).writeLong(log.index()).writeBoolean(side);
+    out.writeLong(digest);
   }
 
   static Hello read(ByteBuf in) {
@@ -45,7 +48,8 @@ record Hello(
         Wire.readNumbersByName(in.skipBytes(1)),
         in.readLong(),
         new LogEnd(in.readLong(), in.readLong()),
-        readSide(in, name));
+        readSide(in, name),
+        in.isReadable() ? in.readLong() : 0);
   }
 
   private static boolean readSide(ByteBuf in, String name) {

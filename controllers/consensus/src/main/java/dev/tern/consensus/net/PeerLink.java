@@ -36,7 +36,10 @@ public final class PeerLink implements LinkHandler {
 
   private static final long VOTING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** Time enough to win an election. A peer that cannot must not block the others for good. */
+  /**
+   * Time enough to win an election. A peer that cannot must not block the others for good, unless
+   * it only waits for a witness.
+   */
   private static final long PRECEDENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final String RIVAL =
@@ -62,6 +65,11 @@ public final class PeerLink implements LinkHandler {
   /** Whether the peer answers at the address that this member's cluster file gives it. */
   final boolean dialed;
 
+  /** Whom this member dials by that file, or null. */
+  private final @Nullable String target;
+
+  private final long begunNanos;
+
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final LongArrayFIFOQueue pingedAtNanos = new LongArrayFIFOQueue();
   private boolean closing;
@@ -78,7 +86,10 @@ public final class PeerLink implements LinkHandler {
   private String name = "";
 
   private LogEnd logAtHello = LogEnd.EMPTY;
+  private long digestAtHello;
   private long helloNanos;
+  private long precedenceNanos;
+  private boolean rollCalled;
 
   private boolean hasSay;
   private long vouchedAtTick;
@@ -108,14 +119,15 @@ public final class PeerLink implements LinkHandler {
 
   long pingedAtTick = -1;
 
-  PeerLink(Peers peers, boolean dialed) {
+  PeerLink(Peers peers, @Nullable String target) {
     this.peers = peers;
-    this.dialed = dialed;
-    congestedUntilNanos = votingUntilNanos = fetchedNanos = peers.loop.nanoTime();
+    this.target = target;
+    dialed = target != null;
+    begunNanos = congestedUntilNanos = votingUntilNanos = fetchedNanos = peers.loop.nanoTime();
   }
 
-  static PeerLink dialedAsSide(Peers peers) {
-    var link = new PeerLink(peers, true);
+  static PeerLink dialedAsSide(Peers peers, String target) {
+    var link = new PeerLink(peers, target);
     link.side = true;
     return link;
   }
@@ -140,9 +152,27 @@ public final class PeerLink implements LinkHandler {
     return votingUntilNanos - peers.loop.nanoTime() > 0;
   }
 
-  /** Where the peer's log ended when the link was made, if that was lately and it was a voter. */
+  /** Where the peer's log ended when the link was made, if it was a voter. */
+  public LogEnd logAtHello() {
+    return logAtHello;
+  }
+
+  /** Of that entry, or 0. */
+  public long digestAtHello() {
+    return digestAtHello;
+  }
+
+  /** The same end, until the peer has had its chance to win with it. */
   LogEnd recentLog() {
-    return peers.loop.nanoTime() - helloNanos < PRECEDENCE_NANOS ? logAtHello : LogEnd.EMPTY;
+    return peers.loop.nanoTime() - precedenceNanos < PRECEDENCE_NANOS ? logAtHello : LogEnd.EMPTY;
+  }
+
+  /** Whether every other voter in reach has been heard since this link was made. */
+  public boolean rollCalled() {
+    rollCalled =
+        rollCalled
+            || peers.rollCall.isOver(helloNanos, peers.loop.nanoTime(), peers.votersBeside(name));
+    return rollCalled;
   }
 
   /** False while much is queued. Frames that can be done without are then skipped. */
@@ -272,7 +302,8 @@ public final class PeerLink implements LinkHandler {
             toldLives,
             peers.lives().succeeds(),
             peers.logAsVoter,
-            side);
+            side,
+            peers.digests.applyAsLong(peers.logAsVoter.index()));
     send(FrameType.HELLO, hello::write);
   }
 
@@ -316,12 +347,15 @@ public final class PeerLink implements LinkHandler {
                       .writeLong(pong.delayNanos())
                       .writeBoolean(pong.heldUp())
                       .writeBoolean(pong.diskHangs())
-                      .writeBoolean(pong.diskFull()));
+                      .writeBoolean(pong.diskFull())
+                      .writeBoolean(peers.awaitsWitness));
         }
       }
       case PONG -> {
-        long roundTripNanos = peers.loop.nanoTime() - pingedAtNanos.dequeueLong();
+        long askedNanos = pingedAtNanos.dequeueLong();
+        long roundTripNanos = peers.loop.nanoTime() - askedNanos;
         if (hasSay) {
+          peers.rollCall.answered(name, askedNanos);
           peers.listener.answered(
               this,
               roundTripNanos,
@@ -331,6 +365,9 @@ public final class PeerLink implements LinkHandler {
                   frame.readBoolean(),
                   frame.readBoolean(),
                   frame.isReadable() && frame.readBoolean()));
+          if (frame.isReadable() && frame.readBoolean()) {
+            precedenceNanos = peers.loop.nanoTime();
+          }
         }
       }
       case CALL -> {
@@ -396,7 +433,8 @@ public final class PeerLink implements LinkHandler {
     process = hello.process();
     side |= hello.side();
     logAtHello = hello.log();
-    helloNanos = peers.loop.nanoTime();
+    digestAtHello = hello.digest();
+    helloNanos = precedenceNanos = peers.loop.nanoTime();
     if (!peers.sameCluster(this, hello.cluster())) {
       return;
     }
@@ -446,6 +484,9 @@ public final class PeerLink implements LinkHandler {
   @Override
   public void closed(String reason) {
     link = null;
+    if (target != null && name.isEmpty()) {
+      peers.rollCall.answered(target, begunNanos);
+    }
     peers.closed(this);
     List<Call> unanswered = List.copyOf(calls.values());
     calls.clear();

@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,7 +80,10 @@ public final class Peers {
   final LongSupplier clusterId;
   final Listener listener;
   long ticks;
+  final VoterRollCall rollCall = new VoterRollCall();
   LogEnd logAsVoter = LogEnd.EMPTY;
+  LongUnaryOperator digests = _ -> 0;
+  boolean awaitsWitness;
   private long silentTicks;
   private long ticksWithoutMajority;
   private long waitingProcess;
@@ -146,15 +150,12 @@ public final class Peers {
     listed = cluster.inputs();
     handles.add(
         Links.serve(
-            loop,
-            cluster.endpoint(self, Service.RAFT),
-            _ -> true,
-            () -> new PeerLink(this, false)));
+            loop, cluster.endpoint(self, Service.RAFT), _ -> true, () -> new PeerLink(this, null)));
     for (Member peer : cluster.inputs()) {
       if (!peer.equals(self)) {
         var endpoint = cluster.endpoint(peer, Service.RAFT);
-        handles.add(Links.dial(loop, endpoint, () -> new PeerLink(this, true)));
-        handles.add(Links.dial(loop, endpoint, () -> PeerLink.dialedAsSide(this)));
+        handles.add(Links.dial(loop, endpoint, () -> new PeerLink(this, peer.name())));
+        handles.add(Links.dial(loop, endpoint, () -> PeerLink.dialedAsSide(this, peer.name())));
       }
     }
   }
@@ -229,7 +230,7 @@ public final class Peers {
       String name = peer.name();
       if (namedWithThis(name) && !lists(name) && link(name) == null && sought.add(peer)) {
         var endpoint = Objects.requireNonNull(file).endpoint(peer, Service.RAFT);
-        handles.add(Links.dial(loop, endpoint, () -> new PeerLink(this, false)));
+        handles.add(Links.dial(loop, endpoint, () -> new PeerLink(this, null)));
       }
     }
   }
@@ -245,9 +246,26 @@ public final class Peers {
     logAsVoter = own.voters().contains(self.name()) ? end : LogEnd.EMPTY;
   }
 
+  /** Takes the way from an entry's index to its digest, which hellos give of the log's end. */
+  public void digestBy(LongUnaryOperator digestAt) {
+    digests = digestAt;
+  }
+
+  /** Tells the others that a reboot keeps this member from leading, so that they wait for it. */
+  public void noteAwaitsWitness(boolean awaits) {
+    awaitsWitness = awaits;
+  }
+
+  /** All but this member and that peer. */
+  List<String> votersBeside(String peer) {
+    return own.voters().stream()
+        .filter(name -> !name.equals(peer) && !name.equals(self.name()))
+        .toList();
+  }
+
   /** The best log that a voter which is heard, and may stand, has shown on a new link. */
   public LogEnd bestLogInReach() {
-    return links().stream()
+    return open.stream()
         .filter(link -> isVoter(link.name()) && hears(link.name()) && mayStand(link.name()))
         .map(PeerLink::recentLog)
         .reduce(LogEnd.EMPTY, LogEnd::max);
