@@ -65,8 +65,19 @@ A member now keeps what it last worked out (`Rewind.Undone`, which is as large a
 
 ## On a cluster
 
-- `stacks/RevertTest` deletes a tenant of 1,000 ports under two running guests on real switches, and demands a ping within 5 s of the command's start.
-- `testing/record` reads the past and reverts beside its other traffic. Its first run had 27 faults, and judged 277 reads and 16 saved reverts.
+- `stacks/RevertTest` deletes a tenant of 1,000 ports under two running guests on real switches, and demands a ping within 5 s of the command's start. Five runs took 225 to 337 ms, with the command in the test's own JVM.
+- `testing/record` reads the past and reverts beside its other traffic. Its first run had 27 faults, and judged 277 reads and 16 saved reverts. It noticed both when they were falsified. A second seed passed after a restore, with 22 faults.
+
+`tern bench --scale 0.25 --rate 2000 --warm-up 15s --duration 20s` ran on eight cores of a busy machine, in turn with and without the past. The checker passed each time.
+
+| Seed | Controllers' cores without | With | More | Install p99 in ms, without and with |
+| --- | --- | --- | --- | --- |
+| 1 | 5.36 | 5.42 | 1.1% | 74, 74 |
+| 2 | 5.30 | 5.45 | 2.8% | 79, 67 |
+| 3 | 5.25 | 5.36 | 2.1% | 47, 51 |
+
+The three writing threads took 0.019 cores of that, as was worked out. The rest was not traced, and includes noise.
+With `past_bytes` at 1,048,576, the largest folder in a look each second had 1,048,427 bytes.
 
 ## Limits
 
