@@ -475,6 +475,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [power-loss-in-a-replacement-stops-the-cluster](power-loss-in-a-replacement-stops-the-cluster.md): A loss of power in the middle of a replacement stopped the cluster, though all four machines returned
 - [prefix-is-dark-after-a-restore](prefix-is-dark-after-a-restore.md): After a restore, a prefix that passes to another gateway can be dark for half a minute
 - [prefix-waits-for-its-like](prefix-waits-for-its-like.md): A prefix that nobody had waited for the gateway of another external network
+- [printed-key-is-not-the-key](printed-key-is-not-the-key.md): The key that a command printed applied its change again when it was sent as a header
 - [proxys-answer-called-not-applied](proxys-answer-called-not-applied.md): A command said that nothing was applied, or that all was, on a proxy's word
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
 - [prune-key-reports-unsent-deletes](prune-key-reports-unsent-deletes.md): `apply --prune` under a used key printed deletes that it never sent
@@ -649,6 +650,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [slow-witness-disk-hides-the-loss](slow-witness-disk-hides-the-loss.md): A witness whose disk is slow at its start forgets what refutes old copies
 - [slowdown-onset-is-refused-late](slowdown-onset-is-refused-late.md): At the onset of a slowdown, refusals took over 4 s
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes outran one switch, with no 429
+- [small-cluster-refuses-the-optimizing-compiler](small-cluster-refuses-the-optimizing-compiler.md): A small cluster did not start with `--jvm=-XX:TieredStopAtLevel=4`
 - [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part
 - [snapshot-hides-the-loss](snapshot-hides-the-loss.md): A snapshot past a lost entry hides its receipt
 - [snapshot-leaves-no-receipt](snapshot-leaves-no-receipt.md): A change that only a snapshot has gets no receipt

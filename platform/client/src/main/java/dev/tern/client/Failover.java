@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.client.CallEffect.Verdict;
 import dev.tern.node.http.NotAfter;
+import dev.tern.node.http.RepeatedKey;
 import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -40,12 +41,6 @@ final class Failover {
   private static final long ASK_ANOTHER_NANOS = SECONDS.toNanos(1);
   private static final long BETWEEN_ROUNDS_NANOS = MILLISECONDS.toNanos(100);
   private static final long LONGEST_OUTAGE_NANOS = SECONDS.toNanos(60);
-
-  /**
-   * For how long a change may be sent. A cluster remembers its key for a minute more, half of which
-   * is for the way to the log, and half for a client's clock that is ahead.
-   */
-  private static final Duration KEY_LIFE = Duration.ofMinutes(9);
 
   private record Ended(
       int controller, @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure) {}
@@ -187,7 +182,7 @@ final class Failover {
   private boolean keyMayBeForgotten() {
     return effect == CallEffect.ONCE
         && (repeats || leftOneInDoubt())
-        && clock.instant().isAfter(doubtBegan.plus(KEY_LIFE));
+        && clock.instant().isAfter(doubtBegan.plus(RepeatedKey.LIFE));
   }
 
   /** Whether a try other than the one that was answered may still be applied. */
@@ -238,7 +233,7 @@ final class Failover {
       return copies.get(controller);
     }
     Instant end =
-        doubtBegan.plus(KEY_LIFE).plus(clockAhead.getOrDefault(controller, Duration.ZERO));
+        doubtBegan.plus(RepeatedKey.LIFE).plus(clockAhead.getOrDefault(controller, Duration.ZERO));
     return HttpRequest.newBuilder(copies.get(controller), (_, _) -> true)
         .header(NotAfter.HEADER, end.toString())
         .build();

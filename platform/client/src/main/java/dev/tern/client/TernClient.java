@@ -3,6 +3,7 @@ package dev.tern.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.node.Json;
+import dev.tern.node.http.RepeatedKey;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -170,7 +171,7 @@ public final class TernClient implements AutoCloseable {
     boolean writes = effect != CallEffect.NONE;
     HttpRequest.Builder request = authorized().method(method, BodyPublishers.ofByteArray(bytes));
     if (!method.equals("GET")) {
-      request.header("Content-Type", "application/json").header("Idempotency-Key", idempotencyKey);
+      request.header("Content-Type", "application/json").header(RepeatedKey.HEADER, idempotencyKey);
     }
     List<HttpRequest> copies =
         access.api().stream()

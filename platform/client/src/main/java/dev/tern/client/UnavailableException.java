@@ -1,5 +1,6 @@
 package dev.tern.client;
 
+import dev.tern.node.http.RepeatedKey;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,7 @@ import dev.tern.config.command.Caller;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.schema.Access;
 import dev.tern.node.Durations;
+import dev.tern.node.http.RepeatedKey;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.Response;
 import java.time.Duration;
@@ -78,9 +79,10 @@ public record Call(
   }
 
   public @Nullable String idempotencyKey() {
-    String key = request.header("Idempotency-Key");
+    String given = request.header(RepeatedKey.HEADER);
+    String key = given == null ? null : RepeatedKey.parse(given).key();
     if (key != null && (key.isEmpty() || key.length() > LONGEST_KEY)) {
-      throw invalid("Idempotency-Key", "1 to " + LONGEST_KEY + " characters", key);
+      throw invalid(RepeatedKey.HEADER, "1 to " + LONGEST_KEY + " characters", key);
     }
     return key;
   }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.input.Inputs;
 import dev.tern.input.api.CheckedApi;
 import dev.tern.input.api.CheckedApi.Reply;
+import dev.tern.node.http.RepeatedKey;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -104,6 +106,18 @@ class ConditionalRequestsTest {
     api.send("PUT", url, PORT, "Tern-Not-After", "soon").expect(400);
     api.get(url).expect(404);
     api.send("PUT", url, PORT, "Tern-Not-After", "2999-01-01T01:00:00+01:00").ok();
+  }
+
+  @Test
+  void aKeyAsTheCommandPrintsItRepeatsItsChangeUntilItIsTooOld() {
+    String url = PORTS + "doubted";
+    Reply first = api.send("PUT", url, PORT, "Idempotency-Key", "lost");
+    api.send("DELETE", url, "").ok();
+    String printed = new RepeatedKey("lost", Instant.now()).toString();
+    assertThat(etag(api.send("PUT", url, PORT, "Idempotency-Key", printed))).isEqualTo(etag(first));
+    String old = new RepeatedKey("gone", Instant.now().minusSeconds(600)).toString();
+    api.send("PUT", url, PORT, "Idempotency-Key", old).expect(408);
+    api.get(url).expect(404);
   }
 
   @Test

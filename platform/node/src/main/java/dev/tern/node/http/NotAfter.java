@@ -18,20 +18,30 @@ public final class NotAfter {
 
   /** The answer to a write that must not be looked at, or null. */
   public static @Nullable Response refusal(Request request) {
+    String key = request.header(RepeatedKey.HEADER);
+    Instant since = key == null ? null : RepeatedKey.parse(key).since();
+    Response forgotten =
+        since == null
+            ? null
+            : ifPast(since.plus(RepeatedKey.LIFE), "its key may have been forgotten");
     String given = request.header(HEADER);
-    if (given == null) {
-      return null;
+    if (forgotten != null || given == null) {
+      return forgotten;
     }
-    Instant now = Instant.now();
     try {
-      return now.isAfter(Instant.parse(given.strip()))
-          ? Response.problem(
-              408,
-              "the request arrived after its " + HEADER + ", by this controller's clock",
-              Map.of("type", "urn:tern:problem:" + PROBLEM, "now", now.toString()))
-          : null;
+      return ifPast(Instant.parse(given.strip()), "its " + HEADER);
     } catch (DateTimeParseException _) {
       return Response.problem(400, HEADER + ": expected a time such as 2030-01-31T12:00:00Z");
     }
+  }
+
+  private static @Nullable Response ifPast(Instant end, String what) {
+    Instant now = Instant.now();
+    return now.isAfter(end)
+        ? Response.problem(
+            408,
+            "the request arrived after " + what + ", by this controller's clock",
+            Map.of("type", "urn:tern:problem:" + PROBLEM, "now", now.toString()))
+        : null;
   }
 }
