@@ -14,6 +14,7 @@ import tempfile
 from pathlib import Path
 
 from client import COUNTS
+from heirs import WAYS
 from run import Run
 
 
@@ -44,6 +45,11 @@ def main():
         "--swaps", action="store_true", help="switches also trade datapaths, which `tern check` cannot judge"
     )
     parser.add_argument("--rollout", action="store_true", help="new rules go forward and back meanwhile")
+    parser.add_argument("--upgrade-from", metavar="TERN", help="begin with this earlier release, and upgrade it meanwhile")
+    parser.add_argument("--full-disks", action="store_true", help="disks fill up beside the faults; needs root")
+    parser.add_argument("--old-disks", action="store_true", help="among the faults, most disks go back in time")
+    parser.add_argument("--first-use", action="store_true", help="switches keep gaining and losing IPv6's base rules")
+    parser.add_argument("--heirs", nargs="+", choices=WAYS, help="an address passes between tenants, held in these ways")
     parser.add_argument("--keep", type=Path)
     options, rest = parser.parse_known_args()
     options.set += ["rollout_settle_seconds=3600"] * options.rollout
@@ -58,6 +64,9 @@ def main():
         finally:
             run.stop.set(), run.done.set()
             run.tern("chaos", "mend"), run.tern("down")
+            shutil.rmtree(run.notes, ignore_errors=True)
+            for mount in run.mounts:
+                subprocess.run(["umount", "--lazy", mount])
         if run.crashed:
             raise RuntimeError(run.crashed)
         return subprocess.run([sys.executable, Path(__file__).with_name("check.py"), folder, *rest]).returncode

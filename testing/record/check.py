@@ -58,6 +58,7 @@ def corruptions(lines, logs):
         ("a revert leaves", lambda: [l.update(at="4") for l in lines if l["what"] == "revert"]),
         ("each member ends", lambda: nth("final", lambda l: l["answer"]["items"])["answer"]["items"].pop()),
         ("a table is that", lambda: bundle().update(add=[])),
+        ("a whole table is", lambda: [l["answer"].update(digest="") for l in lines if l["what"] == "rules-now" and l["answer"]]),
         ("a switch only goes", lambda: bundle().update(to=1)),
         ("installed means", lambda: [e.update(time_us=e["time_us"] + 10**5) for e in max(logs.values(), key=len)]),
         (

@@ -1,11 +1,14 @@
 """Sends requests, and records each with its answer."""
 
+import hashlib
 import http.client
 import itertools
 import json
+import os
 import subprocess
 import threading
 import time
+from pathlib import Path
 from urllib.parse import quote, urlsplit
 
 PATHS = dict(
@@ -28,6 +31,10 @@ def url(kind, tenant=None, name=None):
     return ("/v1/tenants/%s/" % tenant if kind in OWNED else "/v1/") + PATHS[kind] + ("/" + quote(name) if name else "")
 
 
+def digest(rules):
+    return hashlib.sha256("\n".join(sorted(rules)).encode()).hexdigest()
+
+
 class Client:
     def __init__(self, options, folder):
         self.o, self.folder = options, folder
@@ -36,10 +43,11 @@ class Client:
         self.seen, self.etags, self.tokens, self.old = {}, {}, {}, []
         self.tenants = ["t%d" % i for i in range(options.tenants)]
         self.final_group, self.crashed, self.first, self.switch_lock, self.newest = None, [], 1, threading.Lock(), 1
+        self.mounts, self.notes = [], Path("/dev/shm", "tern-record-%d" % os.getpid())
 
-    def tern(self, *words, timeout=150):
+    def tern(self, *words, timeout=150, program="./tern"):
         return subprocess.run(
-            ["./tern", *map(str, words), "--dir", str(self.folder / "c")],
+            [program, *map(str, words), "--dir", str(self.folder / "c")],
             capture_output=True,
             text=True,
             timeout=timeout,
@@ -68,7 +76,7 @@ class Client:
             )
             reply = link.getresponse()
             data = reply.read()
-            pool[node] = link
+            pool[node], self.local.retry_after = link, reply.getheader("Retry-After")
             if "json" in (reply.getheader("Content-Type") or "") and data:
                 data = json.loads(data)
             return reply.status, data or None, reply.getheader("ETag")
@@ -80,6 +88,7 @@ class Client:
         start = time.time()
         status, answer, etag = self.raw(node, method, path, body, token, headers, timeout)
         if what == "rules-now" and status == 200:
+            answer["digest"] = digest(answer["rules"])
             answer["rules"] = [
                 rule for rule in answer["rules"] if rule.startswith(("table=1,", "table=20,", "table=35,"))
             ]
@@ -95,6 +104,7 @@ class Client:
             status=status,
             answer=None if isinstance(answer, bytes) else answer,
             etag=etag,
+            **(dict(retry_after=self.local.retry_after) if status in (429, 503) else {}),
             **more,
         )
         if status in (-1, 429, 503):

@@ -6,10 +6,14 @@ import json
 import re
 from collections import Counter, defaultdict
 
+from client import digest
+from disks import judge_disks
+from heirs import judge_heirs
 from model import ANY, OWNED, UNKNOWN, Refused, address, apply, body, differences, home, key_of, sources, violations
 from own_changes import judge_own_changes
 from past import judge_past
 from rollout import judge_rollout
+from upgrade import judge_upgrade
 
 
 class Judge:
@@ -30,6 +34,9 @@ class Judge:
         self.replay()
         for step in (self.answers, self.reads, self.feeds, self.members, self.switches):
             step()
+        judge_disks(self)
+        judge_heirs(self)
+        judge_upgrade(self)
         judge_own_changes(self)
         judge_rollout(self)
         judge_past(self)
@@ -281,6 +288,8 @@ class Judge:
                     send["status"] in (-1, 0, 200, 400, 401, 403, 404, 409, 412, 413, 429, 503, 504),
                     send,
                 )
+                if send["status"] in (429, 503):
+                    self.check("a refusal says when to retry", (send["retry_after"] or "").isdigit(), send)
             if revision:
                 self.check(
                     "an error applies nothing",
@@ -750,6 +759,12 @@ class Judge:
     def switches(self):
         self.worked_out, arrivals = {}, {}
         rules = {line["switch"]: line["answer"]["rules"] for line in self.by["rules"] if line["status"] == 200}
+        two_releases = self.by["rollout"] or self.by["upgraded"]
+        digests = {
+            (line["switch"], line["answer"]["group"]): line["answer"]["digest"]
+            for line in self.by["rules-now"]
+            if line["status"] == 200 and not two_releases
+        }
         for switch, log in self.logs.items():
             table, version, highest, arrivals[switch], held = {}, 0, 0, ([], []), Counter()
             for entry in log:
@@ -777,6 +792,8 @@ class Judge:
                     state = self.states[self.last_of[to]]
                     name = self.named(state, switch)
                     self.check("never flushed", len(table) > 100 or not name and to, *where)
+                    if (name, to) in digests:
+                        self.check("a whole table is the API's at its group", digests[name, to] == digest(table.values()), *where)
                     lacks, extra = self.compare(set(held) - {None}, state, name)
                     self.check(
                         "a table is that of its group",

@@ -321,6 +321,8 @@ def apply(state, ops, revision, deleted, by_tenant, shown=lambda key: {}):
             ):
                 it[field] = ANY
         if kind == "port":
+            if "cidr6" in (get(("subnet", key[1], it["subnet"])) or {}):
+                it.setdefault("ip6", ANY)
             may = (
                 []
                 if not before or "switch" not in it

@@ -18,6 +18,8 @@ RESTRAINTS = ("quota", "share", "locked", "limits")
 CHOSEN = ("revision", "ofport", "migrating_to", "migrated_from", "earlier_sources", "down_members")
 """A revert need not restore these."""
 
+PLACEMENT = ("switch", "migrating_to", "iface_id", "instance_id", "project_id")
+
 
 class Past(Rollout):
     def moment(self, rng: random.Random) -> str:
@@ -133,6 +135,14 @@ def judge_reverts(judge: "Judge") -> None:
             or (name in after and any(it.get(k) != after[name].get(k) for k in RESTRAINTS))
         ]
         judge.check("a revert lifts no lock, limit or quota", not lifted, key, lifted[:3])
+        if first["who"] != "operator":
+            placed = [
+                (name, field)
+                for name in before.keys() & after.keys()
+                for field in PLACEMENT
+                if ANY not in (pair := (before[name].get(field), after[name].get(field))) and pair[0] != pair[1]
+            ]
+            judge.check("a tenant's revert sets no operator's field of a port that stays", not placed, key, placed[:3])
         others = [name for name in judge.changes[revision]["altered"] if name[1] not in (None, tenant)]
         judge.check("a revert alters no other tenant", not others, key, others[:3])
 

@@ -13,7 +13,11 @@ from pathlib import Path
 from urllib.parse import quote
 
 from client import OWNED, PATHS, url
+from disks import Disks
+from first_use import FirstUse
+from heirs import Heirs
 from past import Past
+from upgrade import Upgrade
 
 
 def command_line(pid):
@@ -23,7 +27,7 @@ def command_line(pid):
         return ""
 
 
-class Run(Past):
+class Run(Past, Disks, FirstUse, Heirs, Upgrade):
     def faults(self, rng):
         def one():
             return rng.choice(["leader", "leader", "follower"])
@@ -66,6 +70,9 @@ class Run(Past):
             ]
         while not self.stop.wait(rng.uniform(0.3, 2)):
             within, start = rng.random() > self.o.harsh, time.time()
+            if self.o.old_disks and rng.random() < 0.4:
+                self.go_back_in_time(rng)
+                continue
             if self.o.resizes and rng.random() < 0.35:
                 self.o.resizes -= 1
                 words = ["resize", "--logical", 2 + self.o.resizes % 2 * 2, "--chassis", 2 + self.o.resizes % 2 * 2]
@@ -142,6 +149,8 @@ class Run(Past):
     def play(self):
         o, rng = self.o, random.Random(self.o.seed)
         self.preload_hung_disk()
+        if o.upgrade_from:  # The switches stand for hypervisors, which stay, so they must know both releases' rules.
+            os.environ["JDK_JAVA_OPTIONS"] = "-Dtern.switch=%s" % Path("target/tern/libexec/tern-switch").resolve()
         up = self.tern(
             "up",
             "--small",
@@ -153,12 +162,17 @@ class Run(Past):
             os.environ.get("BASE_PORT", 0),
             *["--partitionable"] * o.cuts,
             *[x for s in ["snapshot_after_bytes=30000", "log_segment_bytes=65536"] + o.set for x in ("--set", s)],
+            "--jvm=input:-Dtern.notes=%s" % self.notes,
+            program=o.upgrade_from or "./tern",
         )
+        os.environ.pop("JDK_JAVA_OPTIONS", None)
         if up.returncode:
             raise RuntimeError(up.stderr)
         manifest = json.loads((self.folder / "c/cluster.json").read_text())
         self.api, self.token = manifest["api"], manifest["token"]
         self.specs = {s["name"]: s for s in self.insist(rng, "setup", "GET", "/v1/switches")[1]["items"]}
+        if o.full_disks:
+            self.mount_small_disks()
         if o.restored:
             self.restore(rng)
         self.safe = sorted(self.specs)[-3:]
@@ -193,6 +207,8 @@ class Run(Past):
         )
         for tenant in self.tenants:
             self.found(rng, tenant)
+        if o.first_use:
+            self.found_first_user(rng)
         if o.rollout:
             self.start_second_tier(rng)
         followers = [self.loop(self.follow_groups, n, n) for n in range(len(self.api))] + [
@@ -213,6 +229,10 @@ class Run(Past):
             + [self.operator] * o.operators
             + [self.repeater, self.token_user]
             + [self.roller] * o.rollout
+            + [self.filler] * o.full_disks
+            + [self.first_user] * o.first_use
+            + [self.heir] * bool(o.heirs)
+            + [self.upgrade] * bool(o.upgrade_from)
         )
         past = [self.historian, self.reverter]  # They come last, so that the other steps keep their seeds.
         workers = [
@@ -228,7 +248,7 @@ class Run(Past):
         ]:  # A paused switch may have taken its signals out of order.
             if node["role"] == "switch" and str(self.folder) in command_line(node["pid"]):
                 os.kill(node["pid"], signal.SIGUSR2)
-        if not o.control and not o.rollout and self.ready(40):
+        if not o.control and not o.rollout and not o.upgrade_from and self.ready(40):
             self.drill(rng)
         self.note(what="end", ready=self.ready(40))
         calm, last, end = time.time(), None, time.time() + 90
