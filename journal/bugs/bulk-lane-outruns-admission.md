@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A replica reports the group through which it holds no part. While parts trail their groups by half a second, `BulkLane` holds back the tenants that have lately made changes of 2,048 rules or more, and for a while afterwards lets them make one at a time. Counting held parts in the common backlog was rejected: one large change would then get every tenant refused. `tern_input_backlog_age_seconds` includes them.
 
-**Test.** `AdmissionTest.largePartsCannotPileUpBeforeABystander`, which failed without the fix.
+**Test.** `LargeChangesTest.largePartsCannotPileUpBeforeABystander`, which failed without the fix.
 
 **Cost.** Such a tenant's changes wait, or get 429s, while parts are late. One more number in each report.

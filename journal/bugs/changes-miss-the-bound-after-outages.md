@@ -30,6 +30,6 @@ Tables are also [read sooner](giant-tables-stay-unchecked.md), and [the oldest c
 
 **Why it stays open** The changes that pile up grow with the outage, and what a cluster can save in 10 s does not. So some outage is too long for any speed and any order.
 
-**Test** `tern bench --scenario backlog --hold 60s` times it. `AdmissionTest.theClientsOfALongOutageAreAllServedInTime` is expected to fail.
+**Test** `tern bench --scenario backlog --hold 60s` times it. `SlowdownsTest.theClientsOfALongOutageAreAllServedInTime` is expected to fail.
 
 At `85d5e061`, `python3 testing/audit --seed 7401 --whole-deck` passed at full size, in its one run.

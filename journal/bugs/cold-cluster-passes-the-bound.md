@@ -33,4 +33,4 @@ In one pair of runs, a nearly cold cluster saved 429 changes a second of a flood
 
 **Then `LateReading` was deleted,** and retries keep their age at every controller. [The new admission](../admission-by-progress.md#at-full-size) has the runs.
 
-**Test.** `AdmissionTest.aControllerThatLongReadsLateTakesAllThatHasRoom` and `aRefusedChangeKeepsItsAgeAtEveryController`. What is left has no test but the benchmark, and none is expected to fail.
+**Test.** `PatienceTest.aControllerThatLongReadsLateTakesAllThatHasRoom` and `aRefusedChangeKeepsItsAgeAtEveryController`. What is left has no test but the benchmark, and none is expected to fail.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It goes by those budgets. If changes wait and no budget comes, it logs one that says it is deaf, which any member that hears answers. Only if none does for 300 ms is there taken to be nobody below.
 
-**Test.** `AdmissionTest.aControllerWhoseLinksBelowHaveClosedAdmitsNoMoreThanTheyWrite`, which failed without the fix.
+**Test.** `SlowdownsTest.aControllerWhoseLinksBelowHaveClosedAdmitsNoMoreThanTheyWrite`, which failed without the fix.
 
 **Cost.** When the whole chassis layer goes away, changes queue for up to a second before they are saved again.

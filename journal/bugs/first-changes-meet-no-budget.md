@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A controller that has heard no budget logs one at once, and again every 100 ms.
 
-**Test.** `AdmissionTest.eightyTenantsCannotFillOneSwitch`. The model no longer waits, in any story.
+**Test.** `LargeChangesTest.eightyTenantsCannotFillOneSwitch`. The model no longer waits, in any story.

@@ -18,6 +18,6 @@ had no wait that ran out; one starved run of the test had 117. That is fixed too
 
 Telling the other controllers of an overload through the log was not built. One controller's own trouble would then have made all of them refuse.
 
-**Test.** `AdmissionTest.anOperatorsFloodThatWaitsForTheBulkLaneIsAnOverload` and `changesThatWereToldToStayAreNotStarvedByTheFloodBehindThem`. `OverloadTest` keeps its limits. CI now runs it alone, since on ten cores it fails now and then only because its processes starve.
+**Test.** `LargeChangesTest.anOperatorsFloodThatWaitsForTheBulkLaneIsAnOverload` and `changesThatWereToldToStayAreNotStarvedByTheFloodBehindThem`. `OverloadTest` keeps its limits. CI now runs it alone, since on ten cores it fails now and then only because its processes starve.
 
 **Cost.** An operator who has over 256 changes waiting for one tenant, while that tenant's large changes are late, gets 429s after 0.7 s where some would have been saved after up to 4.5 s. So [could other tenants](lane-flood-refuses-other-large-tenants.md), until 0.6.0.

@@ -16,4 +16,4 @@ Status: fixed
 **What is left.** The test has run once since, and passed, but over a thousandth of the refusals still took 4.2 s with the chassis layer slowed. Their cause was not read.
 A cluster whose capacity is no more than it is built for, under a load a little above that, still lets changes stay, and refuses them late if its layers then stop. The model shows that at 8,000 a second against 6,000.
 
-**Tests.** `AdmissionTest.aFloodIsRefusedQuicklyThoughItsLateLayersStop` and `inAFloodNoChangeWaitsLongForTheBulkLane`.
+**Tests.** `QuickRefusalsTest.aFloodIsRefusedQuicklyThoughItsLateLayersStop` and `inAFloodNoChangeWaitsLongForTheBulkLane`.

@@ -11,4 +11,4 @@ Status: fixed
 **Fix** The long line no longer counts as an overload of the controller. For 6 s it shortens the wait of the operators' lines that have more than four changes waiting for the lane, and of no other.
 Shortening only the long line itself would bring the late refusals back: in an overload, the operators' changes to several heavy tenants stand there together.
 
-**Test** `AdmissionTest.suchAFloodLeavesAnotherTenantsChangeItsWait`.
+**Test** `LargeChangesTest.suchAFloodLeavesAnotherTenantsChangeItsWait`.

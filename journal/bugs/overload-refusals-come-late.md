@@ -12,6 +12,6 @@ Status: fixed
 **Fix.** For 6 s after any refusal for want of room, no change is told to stay, and one that waits for a turn behind others is refused after 0.25 s.
 One case in six then failed with no refusal at all: the clients had too few connections to overflow the queue. So a queue that has stood for 4.5 s now counts as an overload too. Remembering a flood for 6 s had not been enough.
 
-**Test.** `OverloadTest`, at its old limits. `AdmissionTest.inAnOverloadNoRefusalIsLateWhateverHoldsTheChangeUp` and `aQueueThatStandsIsCutThoughItsClientsAreTooFewToOverflowIt`. The runs are in [bound](../bound.md).
+**Test.** `OverloadTest`, at its old limits. `QuickRefusalsTest.inAnOverloadNoRefusalIsLateWhateverHoldsTheChangeUp` and `aQueueThatStandsIsCutThoughItsClientsAreTooFewToOverflowIt`. The runs are in [bound](../bound.md).
 
 **Cost.** In an overload the heaviest tenants get a 429 for changes that used to be saved after up to 4.5 s. Outside one, a refusal can still take the stated 4.5 s.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** An overload is remembered for 6 s. Meanwhile the layers hold what they write in 1.2 s, and no more than their average over 6 s allows, and the queue stays short. A first fix only let a change queue for less when the work below was old. It is kept, but showed no gain: 8.0, 11.4 and 9.3 s.
 
-**Test.** `AdmissionTest.oneQuickSecondInAFloodLetsInNoMoreThanCanBeWritten` and `whatIsAcceptedIsInstalledInTimeThoughTheLayersSlowDownUnderAFlood`. The runs are in [bound](../bound.md). [A far steeper slowdown](sudden-slowdown-passes-the-bound.md) can still pass 10 s.
+**Test.** `SlowdownsTest.oneQuickSecondInAFloodLetsInNoMoreThanCanBeWritten` and `whatIsAcceptedIsInstalledInTimeThoughTheLayersSlowDownUnderAFlood`. The runs are in [bound](../bound.md). [A far steeper slowdown](sudden-slowdown-passes-the-bound.md) can still pass 10 s.
 
 **Cost.** For 6 s after a flood, a stall such as an election brings 429s. Layers that take over 1.2 s whatever their load stay below their capacity once a flood has begun, and go on refusing until the load falls; that used to take 2 s.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix** Every wait for admission now ends after 4.1 s.
 
-**Test** `AdmissionTest.aChangeThatWaitsInVainIsRefusedInTimeForTheAnswerToArrive`. The overload runs at full size were not repeated.
+**Test** `PatienceTest.aChangeThatWaitsInVainIsRefusedInTimeForTheAnswerToArrive`. The overload runs at full size were not repeated.
 
 **Cost** A change that would have been saved after waiting between 4.1 and 4.5 s gets a 429.

@@ -23,4 +23,4 @@ Two more waits of 0.7 s left the p99 little room. In an overload, a change that 
 **Cost.** A small cluster that stalls for over 0.7 s, under more than 2,500 changes a second at one controller and over twice what it had been serving, refuses some that used to wait.
 Clients that return at once are refused up to 1.4 times as often. That was computed, and the backlogs were not timed again.
 
-**Test.** `AdmissionTest.aFloodIsRefusedQuicklyFromTheOnsetOfASlowdown`. `aStallOnlyDelaysTheUsualLoad` passes before and after.
+**Test.** `QuickRefusalsTest.aFloodIsRefusedQuicklyFromTheOnsetOfASlowdown`. `aStallOnlyDelaysTheUsualLoad` passes before and after.

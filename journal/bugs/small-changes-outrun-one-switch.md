@@ -14,7 +14,7 @@ A change whose small parts add up to over 100 rules for a switch is now large. I
 
 Holding back the tenants of a late switch was thought through, and not built. Each newcomer's first change would pass, and lateness cannot tell a busy switch from a paused one.
 
-**Test.** `AdmissionTest.norCanChangesOfAFewRules`, and three tests of small changes in `CostTest`.
+**Test.** `LargeChangesTest.norCanChangesOfAFewRules`, and three tests of small changes in `CostTest`.
 
 **Cost.** While a switch is outrun, all its tenants take turns. One that sent five changes a second, more than any other, drew 54 429s and waited up to 13 s from the first sending; before, it waited 34 s. A tenant on another switch drew none.
 Below level 6 the fault remains.

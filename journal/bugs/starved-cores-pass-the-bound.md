@@ -13,4 +13,4 @@ Each input controller may also have 128 changes on their way to the log at any s
 
 **Fix.** None. No admission keeps a bound on time for a process that may not run. Halving the allowance from 256 keeps the bound in the model at 60 changes a second, and not at 25. Impatient clients on cores of their own did no harm.
 
-**Test.** `AdmissionTest.soItIsWhenTheyRunEvenLess`, which is expected to fail.
+**Test.** `SlowdownsTest.soItIsWhenTheyRunEvenLess`, which is expected to fail.

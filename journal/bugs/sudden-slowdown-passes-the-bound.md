@@ -19,4 +19,4 @@ With real processes, `experiments/admission/exact-throttle.patch` holds either l
 **Failed fix.** Holding less. With 0.4 s the twentyfold drop still passed 10 s in the model, and four cases of `AdmissionTest` failed. With 0.25 s it held, and five failed:
 `atThreeTimesAnyCapacityNearlyAllOfItIsUsedAndRefusalsAreQuick` and `inAnOverloadNoRefusalIsLateWhateverHoldsTheChangeUp`. A steeper drop would break any such figure.
 
-**Test.** `AdmissionTest.soItIsWhenTheySlowDownTwentyfold`, which is expected to fail.
+**Test.** `SlowdownsTest.soItIsWhenTheySlowDownTwentyfold`, which is expected to fail.
