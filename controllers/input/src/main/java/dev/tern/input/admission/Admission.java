@@ -227,7 +227,7 @@ public final class Admission {
     var waiter = new Waiter(change);
     byTicket.put(ticket, waiter);
     change.whenComplete((_, _) -> byTicket.remove(ticket, waiter));
-    waitingRoom.stay(waiter);
+    waitingRoom.awaitBudget(waiter);
   }
 
   /** Takes the changes of one log entry, whichever controller they came to. For any thread. */
@@ -377,7 +377,7 @@ public final class Admission {
             now);
     crowded = left <= 0;
     room.set(left);
-    waitingRoom.update(lines, crowded ? limit.stage() : null, flooded, now);
+    waitingRoom.update(lines, crowded, flooded, now);
     planDeferred();
     firstSendings.tell(log, now);
     payers.forgetIdle(written, now);

@@ -31,6 +31,9 @@ final class ClusterBacklog {
   /** So many times the {@link #credit} holds the usual load of a restart. */
   private static final int OUTAGE_CREDITS = 4;
 
+  /** If the layers stop under a heavy load, its refusals take this long to show the flood. */
+  private static final long HEAVY_FOR = 2 * Deadlines.SPEED;
+
   private static final int PARTS = 4;
 
   /**
@@ -60,6 +63,7 @@ final class ClusterBacklog {
   private long takenBack;
   private long unrefusedLimit;
   private double ownShare;
+  private long heavyNanos;
   private boolean heavy;
   private long allowedNanos = Deadlines.BACKLOG;
 
@@ -83,6 +87,7 @@ final class ClusterBacklog {
     ownDrained = new Throughput(QueueSpeed.DRAINS_IN, nowNanos);
     changesSaved = new Throughput(Deadlines.SPEED, nowNanos);
     movedNanos = calmNanos = nowNanos;
+    heavyNanos = nowNanos - HEAVY_FOR;
   }
 
   static long unitsOf(long rules) {
@@ -128,13 +133,15 @@ final class ClusterBacklog {
             : unitsDrainedOnAverage.growthIn(Deadlines.BACKLOG, calmNanos - Deadlines.SPEED);
     long lent = ageNanos(nowNanos) > Deadlines.BACKLOG ? 0 : credit;
     long speed = unitsDrained.growthIn(Deadlines.SPEED);
+    if (Math.max(speed / 2, unitsDrainedOnAverage.growthIn(Deadlines.SPEED)) > builtFor()) {
+      heavyNanos = nowNanos;
+    }
+    heavy = nowNanos - heavyNanos < HEAVY_FOR;
     // Layers that keep up with a delay need more, which only an ordinary load may risk.
-    heavy = Math.max(speed / 2, unitsDrainedOnAverage.growthIn(Deadlines.SPEED)) > builtFor();
     long patience = heavy ? 0 : Deadlines.BACKLOG * ORDINARY_RATE / Math.max(ORDINARY_RATE, speed);
     long ordinary = speed * patience / Deadlines.SPEED;
     allowedNanos = Math.max(Deadlines.LEAST_BACKLOG, patience);
-    long least =
-        floor + Math.min(lasting, drainsIn(unitsDrained, Deadlines.LEAST_BACKLOG, nowNanos));
+    long least = floor + Math.min(lasting, drainsIn(Deadlines.LEAST_BACKLOG, nowNanos));
     long most = Math.max(least, floor + Math.min(lasting, ordinary));
     unrefusedLimit = Math.max(afterOutage ? OUTAGE_CREDITS * credit : lent, most);
     long earned = Math.max(least, unrefusedLimit - takenBack);
@@ -146,10 +153,10 @@ final class ClusterBacklog {
   }
 
   /** If work is late, what drained before it was saved says nothing of the speed now. */
-  long drainsIn(Throughput drained, long nanos, long nowNanos) {
+  private long drainsIn(long nanos, long nowNanos) {
     long age = ageNanos(nowNanos);
-    long usual = drained.growthIn(nanos);
-    return age > REACTION ? Math.min(usual, drained.growthIn(nanos, nowNanos - age)) : usual;
+    long usual = unitsDrained.growthIn(nanos);
+    return age > REACTION ? Math.min(usual, unitsDrained.growthIn(nanos, nowNanos - age)) : usual;
   }
 
   /** Returns how many changes were written. This controller's are taken to be spread evenly. */

@@ -218,7 +218,7 @@ final class DeferredChanges {
       boolean late =
           (!room && waited + start > Deadlines.WAIT)
               || waited + end > Deadlines.DEADLINE
-              || (!goes && overloaded && waited > Deadlines.VERDICT);
+              || (!goes && overloaded && waited > Deadlines.FIRST_VERDICT);
       // A change that is too large for any deadline goes if it can go soon.
       if (late && (!first || waited > Deadlines.VERDICT)) {
         verdicts.add(new Verdict(change.needs.number(), Math.max(1, start / 1_000_000)));

@@ -1,7 +1,6 @@
 package dev.tern.input.admission;
 
 import dev.tern.input.http.Deadlines;
-import org.jspecify.annotations.Nullable;
 
 /** How fast this controller's lines move, and so how many changes may wait in them. */
 final class QueueSpeed {
@@ -26,9 +25,6 @@ final class QueueSpeed {
 
   private long lastRate;
 
-  /** When there last was room. */
-  private long formedNanos;
-
   /** From when on the queue has shown its speed. It is the present, until the queue moves. */
   private long movedNanos;
 
@@ -41,37 +37,32 @@ final class QueueSpeed {
 
   QueueSpeed(ClusterBacklog backlog, long now) {
     this.backlog = backlog;
-    formedNanos = movedNanos = progressNanos = stayingNanos = now;
+    movedNanos = progressNanos = stayingNanos = now;
   }
 
   /**
-   * @param full the stage that has no room, if any
    * @param anyStays whether some have been told to stay
-   * @param flooded whether so much is asked that late work below must count at once
+   * @param flooded whether far more than the usual load is asked
    */
-  Outlook update(Limit.@Nullable Stage full, boolean anyStays, boolean flooded, long now) {
+  Outlook update(boolean crowded, boolean anyStays, boolean flooded, long now) {
     stayingNanos = anyStays ? stayingNanos : now;
-    follow(full == null, now);
+    follow(!crowded, now);
     // The older the work below, the less of the deadline is left for waiting.
     long left = backlog.allowedNanos() + Deadlines.SPEED - backlog.ageNanos(now);
     // A queue that stands may not be as long as a burst's.
     long longest = now - stayingNanos < Deadlines.WAIT ? DRAINS_IN : Deadlines.SPEED;
     long nanos = Math.clamp(left, 0, longest);
-    long rate = rate(full == Limit.Stage.LOG || (full != null && isHeavy()), now);
-    if (flooded && full != null) {
-      rate = Math.min(rate, backlog.drainsIn(backlog.own(), Deadlines.SPEED, now));
-    }
-    long seats = rate * nanos / Deadlines.SPEED;
-    return new Outlook(Math.max(TenantQueue.MOST_UNSAVED, seats), moved, movedNanos, excused(now));
+    long seats = rate(now) * nanos / Deadlines.SPEED;
+    return new Outlook(
+        Math.max(TenantQueue.MOST_UNSAVED, seats), moved, movedNanos, excused(flooded, now));
   }
 
   /** Late layers may only have slowed down, and could then not take a heavy load in time. */
-  private long excused(long now) {
-    if (isHeavy() && now - movedNanos >= Deadlines.VERDICT) {
-      return 0;
+  private long excused(boolean flooded, long now) {
+    if (backlog.ageNanos(now) > Deadlines.VERDICT) {
+      return flooded ? 0 : backlog.builtFor();
     }
-    boolean layersAreLate = backlog.ageNanos(now) > Deadlines.VERDICT;
-    return Math.max(backlog.builtFor(), layersAreLate ? 0 : 2 * provenRate);
+    return Math.max(backlog.builtFor(), 2 * provenRate);
   }
 
   private void follow(boolean hasRoom, long now) {
@@ -86,7 +77,6 @@ final class QueueSpeed {
     }
     if (hasRoom) {
       provenRate = lastRate;
-      formedNanos = now;
     }
     if (hasRoom || tooLow || !moved) {
       moved = progress && !hasRoom && !tooLow;
@@ -94,23 +84,10 @@ final class QueueSpeed {
     }
   }
 
-  /**
-   * A stall says nothing of the speed after it.
-   *
-   * @param sudden whether the queue formed as soon as its stage slowed down, so that the time
-   *     before says nothing either
-   */
-  private long rate(boolean sudden, long now) {
-    long rate = sudden ? backlog.own().growthIn(Deadlines.SPEED, formedNanos) : lastRate;
-    if (now - movedNanos < Deadlines.VERDICT) {
-      return rate;
-    }
-    long shown = backlog.own().growthIn(Deadlines.SPEED, movedNanos);
-    return isHeavy() ? shown : Math.max(rate, shown);
-  }
-
-  /** So much would wait that it cannot have the benefit of the doubt. */
-  private boolean isHeavy() {
-    return provenRate > ClusterBacklog.ORDINARY_RATE;
+  /** A stall says nothing of the speed after it. */
+  private long rate(long now) {
+    return now - movedNanos < Deadlines.VERDICT
+        ? lastRate
+        : Math.max(lastRate, backlog.own().growthIn(Deadlines.SPEED, movedNanos));
   }
 }

@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the waits that last too long. Each change has a timer on its connection's thread, which goes
@@ -27,8 +26,6 @@ final class WaitingRoom {
 
   /**
    * @param crowded whether there was no room
-   * @param flooded whether far more than the usual load is asked
-   * @param late whether the layers below are
    * @param seen how many of the {@link #arrivals} the lengths include
    * @param refused for want of room, as far as that is remembered
    * @param returning those of the last second, which will soon be back
@@ -37,8 +34,7 @@ final class WaitingRoom {
   private record Figures(
       long nanos,
       boolean crowded,
-      boolean flooded,
-      boolean late,
+      boolean overloaded,
       long seen,
       Lines.Lengths lines,
       QueueSpeed.Outlook outlook,
@@ -65,6 +61,9 @@ final class WaitingRoom {
 
   /** Changes that were sent more recently than this have yet to be read. */
   private volatile long readsLateNanos;
+
+  /** Whether a change that came just after this controller's start has waited in vain. */
+  private volatile boolean startIsOverloaded;
 
   /** The consumers are called on any thread. */
   WaitingRoom(
@@ -93,10 +92,9 @@ final class WaitingRoom {
             now,
             false,
             false,
-            false,
             0,
             empty,
-            speed.update(null, false, false, now),
+            speed.update(false, false, false, now),
             0,
             0,
             false,
@@ -106,23 +104,24 @@ final class WaitingRoom {
   /**
    * Takes the state after a round of turns. For {@link Admission}'s thread.
    *
-   * @param full the stage that has no room, if any
+   * @param crowded whether there is no room
    * @param flooded whether far more than the usual load is asked
    */
-  void update(Lines lines, Limit.@Nullable Stage full, boolean flooded, long now) {
+  void update(Lines lines, boolean crowded, boolean flooded, long now) {
     roomRefusals.sample(refusedForRoom.sum(), true, now);
     returning.sample(refusedForRoom.sum(), true, now);
     laneRefusals.sample(refusedForLane.sum(), true, now);
     Lines.Lengths lengths = lines.lengths();
+    QueueSpeed.Outlook outlook = speed.update(crowded, lines.anyStays(), flooded, now);
+    long asked = (crowded ? lengths.competing() : 0) + roomRefusals.growth();
     figures =
         new Figures(
             now,
-            full != null,
-            flooded,
-            backlog.ageNanos(now) > Deadlines.FIRST_VERDICT,
+            crowded,
+            flooded || asked > outlook.seats(),
             lines.arrivals(),
             lengths,
-            speed.update(full, lines.anyStays(), flooded, now),
+            outlook,
             roomRefusals.growth(),
             returning.growth(),
             lengths.forLane() + laneRefusals.growth() > BulkLane.LONGEST_LINE,
@@ -137,19 +136,23 @@ final class WaitingRoom {
 
   /** Whether more is asked than would get through in time. */
   boolean overloaded() {
-    Figures last = figures;
-    return (last.crowded ? last.lines.competing() : 0) + last.refused > last.outlook.seats();
+    return figures.overloaded;
   }
 
   /** Takes a change that joins its line. */
   void enter(Waiter waiter) {
     arrivals.incrementAndGet();
-    long waited = waited(waiter);
-    readsLateNanos = waited;
-    waiter
-        .ask
-        .thread()
-        .after(Math.max(LEAST_WAIT, Deadlines.VERDICT - waited), () -> judge(waiter));
+    readsLateNanos = waited(waiter);
+    judgeAt(Deadlines.VERDICT, waiter);
+  }
+
+  /** Takes a change that the log has deferred. */
+  void awaitBudget(Waiter waiter) {
+    judgeAt(Deadlines.FIRST_VERDICT, waiter);
+  }
+
+  private void judgeAt(long age, Waiter waiter) {
+    waiter.ask.thread().after(Math.max(LEAST_WAIT, age - waited(waiter)), () -> judge(waiter));
   }
 
   private long waited(Waiter waiter) {
@@ -162,65 +165,76 @@ final class WaitingRoom {
     }
     Figures last = figures;
     long left = Deadlines.FIRST_VERDICT - waited(waiter);
-    if (last.refused == 0 && left > 0) {
-      waiter.ask.thread().after(left, () -> judge(waiter));
-      return;
-    }
-    TenantQueue payer = waiter.payer;
-    String tenant = waiter.ask.tenant();
-    boolean mayRefuse = !waiter.ask.afterOutage();
-    // In a flood, what is late may stay so, and a change that waited for it would be refused late.
-    boolean swamped =
-        last.flooded && (last.late || (payer != null && payer.operator && bulk.restrains(tenant)));
-    if (mayRefuse && ((swamped && left <= 0) || !fits(waiter, payer, last))) {
+    boolean due = left <= 0 || last.refused > 0;
+    boolean mayRefuse = due && !(waiter.ask.afterOutage() && !startIsOverloaded);
+    boolean fits = fits(waiter, last);
+    boolean stalled = stalled(waiter, last);
+    if (mayRefuse && !stalled && (!fits || (left <= 0 && last.overloaded))) {
       refusedForRoom.add(last.crowded ? 1 : 0);
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
-    } else if (mayRefuse
-        && payer != null
-        && last.laneIsFull
-        && bulk.holdsUpLongLine(tenant, payer)) {
+    } else if (mayRefuse && last.laneIsFull && inLongLineForLane(waiter)) {
       refusedForLane.increment();
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
-    } else if (payer != null && payer.waiting > longestLine && wide.restrains(tenant)) {
+    } else if (due && inLongLineOfWideTenant(waiter)) {
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
+    } else if (left > 0) {
+      if (fits || (due && stalled)) {
+        whenStaying.accept(waiter);
+      }
+      waiter.ask.thread().after(left, () -> judge(waiter));
     } else {
       whenStaying.accept(waiter);
-      // The speed may drop while it can still be refused quickly.
-      if (left > 0) {
-        waiter.ask.thread().after(left, () -> judge(waiter));
-      } else {
-        stay(waiter);
-      }
+      stay(waiter);
     }
   }
 
-  /**
-   * Whether all that is asked would get through in time. Failing that, whether the change came
-   * before the lines had shown their speed, and what has come since is an ordinary load.
-   */
-  private boolean fits(Waiter waiter, @Nullable TenantQueue payer, Figures last) {
-    QueueSpeed.Outlook outlook = last.outlook;
-    if (!last.crowded && nanoTime.getAsLong() - last.nanos < Deadlines.VERDICT) {
-      return last.refused <= outlook.seats();
+  /** Whether all that waits, or will soon be back, would get through in time. */
+  private boolean fits(Waiter waiter, Figures last) {
+    if (!waitsForRoom(last)) {
+      return last.refused <= last.outlook.seats();
     }
-    long unseen = arrivals.get() - last.seen;
+    TenantQueue payer = waiter.payer;
     long own =
         payer == null ? 0 : payer.waiting - payer.competing(wide.restrains(waiter.ask.tenant()));
-    if (last.lines.competing() + unseen + own + last.returning <= outlook.seats()) {
-      return true;
-    }
+    return last.lines.competing() + unseen(last) + own + last.returning <= last.outlook.seats();
+  }
+
+  /** Whether it came before the lines had shown their speed, and only a usual load came since. */
+  private boolean stalled(Waiter waiter, Figures last) {
+    QueueSpeed.Outlook outlook = last.outlook;
+    TenantQueue payer = waiter.payer;
     // If a flood meets a stall, a payer's only change is not to blame for it.
     long since =
         payer != null && payer.waiting == 1
             ? last.lines.payers()
-            : Math.min(last.lines.competing(), last.lines.unjudged()) + unseen;
+            : Math.min(last.lines.competing(), last.lines.unjudged()) + unseen(last);
     long span = waited(waiter) - readsLateNanos;
-    return (!outlook.moved() || waiter.ask.sinceNanos() - outlook.movedNanos() < 0)
+    return waitsForRoom(last)
+        && (!outlook.moved() || waiter.ask.sinceNanos() - outlook.movedNanos() < 0)
         && since + last.refused <= outlook.ordinaryRate() * span / Deadlines.SPEED;
   }
 
+  /** There is none either while the thread that gives the turns hangs. */
+  private boolean waitsForRoom(Figures last) {
+    return last.crowded || nanoTime.getAsLong() - last.nanos >= Deadlines.VERDICT;
+  }
+
+  private long unseen(Figures last) {
+    return arrivals.get() - last.seen;
+  }
+
+  private boolean inLongLineForLane(Waiter waiter) {
+    TenantQueue payer = waiter.payer;
+    return payer != null && bulk.holdsUpLongLine(waiter.ask.tenant(), payer);
+  }
+
+  private boolean inLongLineOfWideTenant(Waiter waiter) {
+    TenantQueue payer = waiter.payer;
+    return payer != null && payer.waiting > longestLine && wide.restrains(waiter.ask.tenant());
+  }
+
   /** Lets a change wait for as long as the deadline allows. */
-  void stay(Waiter waiter) {
+  private void stay(Waiter waiter) {
     if (!waiter.ended() && !expire(waiter)) {
       waiter.ask.thread().after(figures.longestWait - waited(waiter), () -> stay(waiter));
     }
@@ -231,6 +245,7 @@ final class WaitingRoom {
     Figures last = figures;
     boolean over = waiter.ask.over().isDone() || waited(waiter) >= last.longestWait;
     if (over && last.crowded && waiter.payer != null) {
+      startIsOverloaded |= waiter.ask.afterOutage() && !waiter.ask.over().isDone();
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
     } else if (over) {
       refuse(waiter, NO_TURN, InputMetrics.TURN);

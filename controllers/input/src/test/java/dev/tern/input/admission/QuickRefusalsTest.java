@@ -50,7 +50,7 @@ class QuickRefusalsTest extends AdmissionStory {
     List<Sent> steady = load.subList(load.size() / 2, load.size());
     assertThat(worst(load)).isLessThan(6 * SECOND);
     assertThat(worst(steady)).isLessThan(4 * SECOND);
-    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(slowestRefusal(load)).isLessThan(SECOND);
     assertThat(load.stream().filter(sent -> sent.installed() && sent.endMs <= end).count())
         .isGreaterThan(12L * capacity * 95 / 100);
     assertThat(modest).noneMatch(Sent::refused);
@@ -110,7 +110,7 @@ class QuickRefusalsTest extends AdmissionStory {
       cluster.run(1);
     }
     cluster.run(10_000);
-    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(slowestRefusal(load)).isLessThan(SECOND);
     assertThat(worst(load)).isLessThan(10 * SECOND);
   }
 
@@ -133,7 +133,7 @@ class QuickRefusalsTest extends AdmissionStory {
       cluster.run(1);
     }
     cluster.run(10_000);
-    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(slowestRefusal(load)).isLessThan(SECOND);
     assertThat(worst(load)).isLessThan(7 * SECOND);
   }
 
@@ -150,7 +150,7 @@ class QuickRefusalsTest extends AdmissionStory {
     List<Sent> after = sendUnevenly(capacity / 4, 1000);
     cluster.run(100);
     assertThat(worst(load)).isLessThan(3 * SECOND);
-    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(slowestRefusal(load)).isLessThan(SECOND);
     assertThat(after).allMatch(Sent::installed);
     assertThat(worst(after)).isLessThan(SECOND / 20);
   }
@@ -165,7 +165,61 @@ class QuickRefusalsTest extends AdmissionStory {
     load.addAll(sendUnevenly(16_000, 4500));
     cluster.changesWrittenASecond = 12_000;
     cluster.run(5000);
-    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(slowestRefusal(load)).isLessThan(SECOND);
+  }
+
+  /** The layers were on time while the log was the limit, and its queue would have been too. */
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 4000, 6000})
+  void norDoesAQueueForTheLogStayForLayersThatThenStop(int stopsAtMs) {
+    cluster.changesSavedASecond = 13_000;
+    List<Sent> load = new ArrayList<>(sendUnevenly(16_000, stopsAtMs));
+    cluster.changesWrittenASecond = 0;
+    load.addAll(sendUnevenly(16_000, 4500));
+    assertThat(slowestRefusal(load)).isLessThan(SECOND);
+  }
+
+  /** The load is no more than the cluster is built for, and its queue is short at times. */
+  @ParameterizedTest
+  @ValueSource(ints = {7500, 8150, 9000})
+  void onceAnOverloadHasBegunNothingStays(int slowsAtMs) {
+    cluster.changesSavedASecond = 4000;
+    List<Sent> load = new ArrayList<>(sendUnevenly(6000, slowsAtMs));
+    cluster.changesWrittenASecond = 400;
+    load.addAll(sendUnevenly(6000, 4500));
+    assertThat(slowestRefusal(load)).isLessThan(SECOND);
+  }
+
+  /** Another controller writes the budgets, and has room. */
+  @Test
+  void inAnOverloadNoChangeWaitsLongForABudget() {
+    cluster.rulesPerMs = 10;
+    cluster.changesSavedASecond = 2000;
+    List<Sent> large = new ArrayList<>();
+    for (int ms = 0; ms < 10_000; ms++) {
+      for (int i = 0; i < 20; i++) {
+        cluster.send(0, Job.small("/t" + (20 * ms + i) % 400, 1 + ms % 400));
+      }
+      if (ms > 2000 && ms % 500 == 0) {
+        large.add(cluster.send(0, Job.large("large" + ms, 30_000, 0)));
+      }
+      cluster.run(1);
+    }
+    assertThat(large).anyMatch(Sent::installed);
+    assertThat(slowestRefusal(large)).isLessThan(SECOND);
+  }
+
+  @Test
+  void anOverloadAfterAStartIsRefusedQuicklyOnceOneChangeHasWaitedInVain() {
+    cluster.afterOutage = true;
+    cluster.changesSavedASecond = 500;
+    var _ = sendEachMs(3, 4500);
+    List<Sent> load = sendEachMs(3, 5000);
+    assertThat(slowestRefusal(load)).isLessThan(SECOND);
+  }
+
+  private long slowestRefusal(List<Sent> load) {
+    return worst(load.stream().filter(Sent::refused).toList());
   }
 
   /** A cold log has come to speed, and its queue has become short enough to stay. */
@@ -215,7 +269,7 @@ class QuickRefusalsTest extends AdmissionStory {
     List<Sent> load = sendEachMs(9, 3000);
     cluster.run(1000);
     assertThat(load).allMatch(it -> it.refused() || it.admitted);
-    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(slowestRefusal(load)).isLessThan(SECOND);
   }
 
   /** The busy tenant's line is short when its first changes are judged. */
