@@ -41,7 +41,12 @@ public record Disturbance(
     Severity severity) {
   void play(LocalCluster cluster, Chaos chaos, Duration measured) {
     switch (scenario) {
-      case CALM, WIDE, HEAVY, RATE, REFILL, FLOOD, GIANT, ROLLOUT -> {}
+      case CALM, WIDE, HEAVY, RATE, REFILL, GIANT, ROLLOUT -> {}
+      case FLOOD -> {
+        if (!targets.isEmpty()) {
+          chaos.inflict(Fault.SLOW, choose(cluster), measured);
+        }
+      }
       case BACKLOG, RESTART_ALL ->
           hit(cluster, chaos, Fault.KILL, measured.minus(hold).dividedBy(4));
       case RANDOM ->
