@@ -227,7 +227,11 @@ public final class Admission {
     var waiter = new Waiter(change);
     byTicket.put(ticket, waiter);
     change.whenComplete((_, _) -> byTicket.remove(ticket, waiter));
-    waitingRoom.awaitBudget(waiter);
+    if (waitingRoom.awaitBudget(waiter)) {
+      // It keeps its room, so that the flood behind it is refused before the log.
+      unsaved.incrementAndGet();
+      change.whenComplete((_, _) -> unsaved.decrementAndGet());
+    }
   }
 
   /** Takes the changes of one log entry, whichever controller they came to. For any thread. */
@@ -320,6 +324,7 @@ public final class Admission {
 
   /** A cluster is built for its switches, so their number tells what it can take from rest. */
   public void switches(int count) {
+    backlog.switches = count;
     long credit = Math.min(count, MOST_CREDIT);
     backlog.credit = Math.min(credit, tuning.getAtLeastByDefault(Tunable.BACKLOG_FLOOR, credit));
   }

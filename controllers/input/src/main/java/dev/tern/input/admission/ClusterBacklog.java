@@ -70,6 +70,8 @@ final class ClusterBacklog {
   /** For so long a change still seems on its way to the log after the leader has applied it. */
   long trailsNanos;
 
+  long switches;
+
   /** The units that a burst may begin with, unless the layers below are late. */
   long credit;
 
@@ -225,7 +227,7 @@ final class ClusterBacklog {
 
   /** The changes a second that a cluster of this size should take. */
   long builtFor() {
-    return Math.max(ORDINARY_RATE, 3 * credit / 2);
+    return Math.max(ORDINARY_RATE, Math.max(switches, 3 * credit / 2));
   }
 
   /** For how long the layers below may have work. Only an ordinary load may fill them for long. */

@@ -45,7 +45,7 @@ final class DeferredChanges {
   /** A budget that is not heard in this time is sent again. */
   private static final long LOST = MILLISECONDS.toNanos(1000);
 
-  /** A turn that is not used in this time goes to the next. */
+  /** A turn that is not used in this time, beyond a trip through the log, goes to the next. */
   private static final long TURN = MILLISECONDS.toNanos(250);
 
   private record Deferred(TenantQueue payer, Footprint needs, long rules, long sinceNanos) {
@@ -67,6 +67,7 @@ final class DeferredChanges {
   private boolean sending;
   private long heardNanos;
   private long sentNanos;
+  private long tripNanos;
   private long plannedNanos;
   private long quietNanos;
   private long restUntilNanos;
@@ -109,7 +110,10 @@ final class DeferredChanges {
     deafSinceNanos = informed() ? now : deafSinceNanos;
     last = budget;
     heardNanos = quietNanos = now;
-    sending &= !budget.notice().author().equals(self);
+    if (sending && budget.notice().author().equals(self)) {
+      sending = false;
+      tripNanos = now - sentNanos;
+    }
     for (Verdict verdict : budget.notice().verdicts()) {
       Deferred change = waiting.remove(verdict.ticket());
       if (change != null && verdict.retryMillis() == 0) {
@@ -137,7 +141,7 @@ final class DeferredChanges {
         && now - waiting.firstEntry().getValue().sinceNanos > Deadlines.WAIT) {
       waiting.pollFirstEntry();
     }
-    called.values().removeIf(change -> now - change.sinceNanos > TURN);
+    called.values().removeIf(change -> now - change.sinceNanos > TURN + tripNanos);
     boolean news =
         last == null
             || !waiting.isEmpty()

@@ -1,5 +1,7 @@
 package dev.tern.input.admission;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.tern.input.http.Deadlines;
 import dev.tern.input.http.InputMetrics;
 import dev.tern.node.http.Response;
@@ -17,6 +19,9 @@ import java.util.function.LongSupplier;
 final class WaitingRoom {
   /** A change that is read late still gets a few rounds of turns before its verdict. */
   private static final long LEAST_WAIT = 3 * Deadlines.TICK;
+
+  /** A change that comes back from the log any older cannot be refused within a second. */
+  private static final long LAST_QUICK_REFUSAL = MILLISECONDS.toNanos(850);
 
   static final Response BACKLOGGED =
       Response.problem(429, "too many changes have yet to reach the switches");
@@ -65,6 +70,9 @@ final class WaitingRoom {
   /** Whether a change that came just after this controller's start has waited in vain. */
   private volatile boolean startIsOverloaded;
 
+  /** When the log last deferred a change. */
+  private volatile long deferredNanos;
+
   /** The consumers are called on any thread. */
   WaitingRoom(
       ClusterBacklog backlog,
@@ -82,6 +90,7 @@ final class WaitingRoom {
     this.whenStaying = whenStaying;
     this.whenRefused = whenRefused;
     long now = nanoTime.getAsLong();
+    deferredNanos = now - Deadlines.MEMORY;
     speed = new QueueSpeed(backlog, now);
     roomRefusals = new Throughput(Deadlines.MEMORY, now);
     returning = new Throughput(Deadlines.SPEED, now);
@@ -146,9 +155,19 @@ final class WaitingRoom {
     judgeAt(Deadlines.VERDICT, waiter);
   }
 
-  /** Takes a change that the log has deferred. */
-  void awaitBudget(Waiter waiter) {
-    judgeAt(Deadlines.FIRST_VERDICT, waiter);
+  /**
+   * Takes a change that the log has deferred. If it is too late to refuse that quickly, it stays.
+   *
+   * @return whether it stays in spite of an overload
+   */
+  boolean awaitBudget(Waiter waiter) {
+    deferredNanos = nanoTime.getAsLong();
+    if (waited(waiter) < LAST_QUICK_REFUSAL) {
+      judgeAt(Deadlines.FIRST_VERDICT, waiter);
+      return false;
+    }
+    stay(waiter);
+    return overloaded();
   }
 
   private void judgeAt(long age, Waiter waiter) {
@@ -165,11 +184,13 @@ final class WaitingRoom {
     }
     Figures last = figures;
     long left = Deadlines.FIRST_VERDICT - waited(waiter);
-    boolean due = left <= 0 || last.refused > 0;
+    // While the log sends changes back, it needs the rest of the second for that.
+    boolean timeIsUp = left <= 0 || (last.overloaded && last.nanos - deferredNanos < Deadlines.MEMORY);
+    boolean due = timeIsUp || last.refused > 0;
     boolean mayRefuse = due && !(waiter.ask.afterOutage() && !startIsOverloaded);
     boolean fits = fits(waiter, last);
     boolean stalled = stalled(waiter, last);
-    if (mayRefuse && !stalled && (!fits || (left <= 0 && last.overloaded))) {
+    if (mayRefuse && !stalled && (!fits || (timeIsUp && last.overloaded))) {
       refusedForRoom.add(last.crowded ? 1 : 0);
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
     } else if (mayRefuse && last.laneIsFull && inLongLineForLane(waiter)) {

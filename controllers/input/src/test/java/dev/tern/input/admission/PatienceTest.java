@@ -35,6 +35,25 @@ class PatienceTest extends AdmissionStory {
     assertThat(load.stream().filter(Sent::installed).count()).isEqualTo(load.size());
   }
 
+  /** Its 5,000 a second reach the two controllers that are left in several copies. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soItDoesInARegionThatLosesOrRegainsAZone(boolean election) {
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).switches(15_000));
+    List<Sent> load = new ArrayList<>(sendEachMs(5, 3000));
+    int stallMs = election ? 1200 : 3000;
+    long held = cluster.group;
+    cluster.stallLog(election ? stallMs : 0);
+    cluster.reported = written -> cluster.ms < 3000 + stallMs ? held : written;
+    for (int i = 0; i < 14 * stallMs; i++) {
+      load.add(cluster.send(i % 2, Job.small("/t" + i % 400, i % 50)));
+      cluster.run(i % 14 == 0 ? 1 : 0);
+    }
+    load.addAll(sendEachMs(5, 3000));
+    cluster.run(1000);
+    assertThat(load.stream().filter(Sent::installed).count()).isEqualTo(load.size());
+  }
+
   /** A controller under load took up to 0.3 s more to read the request and to answer it. */
   @Test
   void aChangeThatWaitsInVainIsRefusedInTimeForTheAnswerToArrive() {

@@ -209,6 +209,36 @@ class QuickRefusalsTest extends AdmissionStory {
     assertThat(slowestRefusal(large)).isLessThan(SECOND);
   }
 
+  /**
+   * The switches fill up, so the log defers changes that have waited for it already. The clients
+   * have 15,000 connections.
+   */
+  @ParameterizedTest
+  @CsvSource({"11000, 1, 5", "60000, 1, 5", "11000, 22, 110", "60000, 22, 110"})
+  void norDoesOneThatHasWaitedForTheLogFirst(int savedASecond, int oneIn, int rules) {
+    cluster.changesSavedASecond = savedASecond;
+    var random = new Random(1);
+    int[] open = new int[3];
+    List<Sent> load = new ArrayList<>();
+    for (int i = 0; i < 18 * 8000; i++) {
+      cluster.rulesPerMs = cluster.ms < 3000 ? 120 : 25;
+      int node = i % 3;
+      if (open[node] < 5000) {
+        open[node]++;
+        String payer = "/t" + (int) Math.pow(30, random.nextDouble());
+        int written = i % oneIn == 0 ? rules : 0;
+        load.add(cluster.send(node, new Job(payer, false, written, new int[] {0, 1}, 0, true)));
+        load.getLast().answered.thenRun(() -> open[node]--);
+      }
+      cluster.run(i % 18 == 0 ? 1 : 0);
+    }
+    cluster.run(5000);
+    List<Sent> refused = load.stream().filter(Sent::refused).toList();
+    assertThat(refused.stream().filter(it -> it.endMs - it.startMs >= 1000).count())
+        .isLessThanOrEqualTo(refused.size() / 500);
+    assertThat(refused).hasSizeGreaterThan(1000);
+  }
+
   @Test
   void anOverloadAfterAStartIsRefusedQuicklyOnceOneChangeHasWaitedInVain() {
     cluster.afterOutage = true;
