@@ -90,6 +90,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | --- | --- |
 | [overload](overload.md) | Refusing changes by the work that is saved but not yet written |
 | [admission-by-progress](admission-by-progress.md) | Telling a stall from an overload by what gets through; refusals on the connection's thread; first sendings in the log |
+| [one-verdict](one-verdict.md) | Why no wait outlasts 0.7 s in an overload; changes that come back from the log; the overload and 20,000 rows on real clusters |
 | [flood](flood.md) | Where the time goes under overload; refusing late, fairly and not too quickly |
 | [work](work.md) | One measure of work; budgets and turns in place of limits on requests |
 | [bullies](bullies.md) | Cheap subnet moves and prices; what still bounds the times beside bullies |

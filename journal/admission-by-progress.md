@@ -137,7 +137,7 @@ Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoad
 
 - A step of a second or more under a usual load cannot be told from a stall until it comes, so some of its refusals are late.
 - On 32 cores, `OverloadTest` with [the exact throttle](bugs/overload-test-gets-no-overload.md) broke the 10 s once with the chassis layer slowed. That cold layer writes some hundreds a second, and a trace showed 5,400 let in at the onset: 3,200 before the limit fell, and 2,200 that were in the log by then.
-- What has stayed for over 0.7 s when a layer slows down is refused late. [Under a heavy load, little stays](bugs/flood-near-capacity-is-refused-late.md).
+- What has stayed for over 0.7 s when a layer slows down is refused late. [In an overload, nothing stays any more](one-verdict.md).
 - When only HTTP is short of cores, nothing is refused before 4.1 s. The connections bound that wait.
 
 ## Budgets, in 0.8.0

@@ -13,7 +13,6 @@ Status: fixed
 
 **Fix.** Under a heavy load, no change stays past 0.7 s while the layers below are that late, nor an operator's that the bulk lane holds back.
 
-**What is left.** The test has run once since, and passed, but over a thousandth of the refusals still took 4.2 s with the chassis layer slowed. Their cause was not read.
-A cluster whose capacity is no more than it is built for, under a load a little above that, still lets changes stay, and refuses them late if its layers then stop. The model shows that at 8,000 a second against 6,000.
+**That was not enough.** Over a thousandth of the refusals still took 4.2 s with the chassis layer slowed. [One verdict for every wait](../one-verdict.md) replaced both cases.
 
 **Tests.** `QuickRefusalsTest.aFloodIsRefusedQuicklyThoughItsLateLayersStop` and `inAFloodNoChangeWaitsLongForTheBulkLane`.

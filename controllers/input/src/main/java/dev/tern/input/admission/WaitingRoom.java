@@ -12,9 +12,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Ends the waits that last too long. Each change has a timer on its connection's thread, which goes
- * by the figures that {@link Admission}'s thread last left here. So a refusal waits for no other
- * thread.
+ * Ends the waits that last too long: within a second in an overload, and otherwise once the change
+ * cannot be in time. Each change has a timer on its connection's thread, which goes by the figures
+ * that {@link Admission}'s thread last left here. So a refusal waits for no other thread.
  */
 final class WaitingRoom {
   /** A change that is read late still gets a few rounds of turns before its verdict. */
@@ -185,7 +185,8 @@ final class WaitingRoom {
     Figures last = figures;
     long left = Deadlines.FIRST_VERDICT - waited(waiter);
     // While the log sends changes back, it needs the rest of the second for that.
-    boolean timeIsUp = left <= 0 || (last.overloaded && last.nanos - deferredNanos < Deadlines.MEMORY);
+    boolean timeIsUp =
+        left <= 0 || (last.overloaded && last.nanos - deferredNanos < Deadlines.MEMORY);
     boolean due = timeIsUp || last.refused > 0;
     boolean mayRefuse = due && !(waiter.ask.afterOutage() && !startIsOverloaded);
     boolean fits = fits(waiter, last);

@@ -1,0 +1,53 @@
+# One verdict for every wait
+
+## Problem
+
+[Admission by progress](admission-by-progress.md) still refused changes after 4.2 s in an overload, and `OverloadTest` came near its limit of 1% for that.
+Each fix had added a case for floods. A change could still be told to stay whenever its queue looked short, and deferred changes had no verdict of their own at all.
+
+## The design
+
+Each controller has one figure, `overloaded`: the load is heavy, or what waits and was lately refused would not be in time. While it holds, every wait ends at 0.7 s, whether for room, for the bulk lane or for a budget.
+[The architecture](../docs/architecture.md#queues) has the paragraph. Since nothing stays under a heavy load, `QueueSpeed` lost its four special cases for that.
+
+The rows are of the model, which is exact. The first column is the test in `QuickRefusalsTest`.
+
+| Story | Before | After |
+| --- | --- | --- |
+| a flood queues for the log, and then the layers stop | 4.1 s | under 1 s |
+| 6,000 a second against 4,000, and then a tenfold slowdown | 4.1 s | under 1 s |
+| a large change in a flood, while another controller writes the budgets | 3.3 s | under 1 s |
+| an overload that outlasts a start, once one change has waited in vain | 4.1 s | under 1 s |
+
+## Changes that come back from the log
+
+On 40 switches, 15,000 changes a second fill the switches' accounts once the layers are 0.4 s behind. The log then defers whole batches, after they have waited in line and crossed a busy log. No test of the model had that.
+These are twelve such floods of 11 s, with a log of 11,000 or 60,000 a second, and switches that slow down two to fifteen times. Each row includes those above it, unless it failed.
+
+| Design | Refusals over 1 s | The slowest |
+| --- | --- | --- |
+| at first: the budget's author refuses 0.4 s after the deferral | 128,039 | 4.5 s |
+| **failed:** a deferred change is refused at 0.7 s, or at once if it is older | 32,428 | 1.1 s |
+| one that is too old for a quick refusal stays, and keeps its room | 10,523 | 4.0 s |
+| while the log defers, the line's verdict comes at 0.4 s | 729 | 4.2 s |
+| the same, **without** keeping the room | 1,335 | 4.1 s |
+| a turn lasts for a trip through the log more | 179 | 2.2 s |
+
+The failed row passed all 126 cases of the model, and then failed `OverloadTest` twice, with a p99 of 1.2 and 1.4 s. Its record showed whole batches refused together, at the age of their neighbours' 200s.
+The last row's cause: a turn lapsed after 250 ms, a newcomer took the room, and the change was deferred again until its 4.1 s were up. That fits the thousandth at 4.2 s in real runs, but no trace caught one.
+
+## What else failed
+
+- **Resubmitting with `AT_ONCE`,** so that a turn binds. That ticket also puts the change down to Tern in the audit trail.
+- **A third of the window for each controller, and a reaction after 100 ms,** to let less in at a sudden slowdown. A controller that applies late then took 413 ms, against its test's 100.
+- **Forgetting the author's refusals,** since each controller now refuses its own. Refused changes then get turns that nobody uses, and up to 19% fewer were saved.
+
+## Costs
+
+- Under a load well above the usual, a change that waits 0.7 s is refused even if the cluster keeps up. So a wide change whose switches others keep full gets no turn until that load ends.
+- A cluster that catches up refuses changes that used to wait a second longer.
+
+## What is left
+
+A change that came while there was no overload may stay, and is refused at 4.1 s if the layers then stop. In 60 random floods that slowed to a third or less, that happened in two, both no heavier than the cluster is built for.
+A verdict cannot know of a later slowdown, and refusing such changes would cost 429s in covered faults.
