@@ -44,7 +44,9 @@ public record Disturbance(
       case CALM, WIDE, HEAVY, RATE, REFILL, GIANT, ROLLOUT -> {}
       case FLOOD -> {
         if (!targets.isEmpty()) {
-          chaos.inflict(Fault.SLOW, choose(cluster), measured);
+          List<Node> slowed = choose(cluster);
+          chaos.squeeze(slowed);
+          chaos.inflict(Fault.SLOW, slowed, measured);
         }
       }
       case BACKLOG, RESTART_ALL ->

@@ -73,7 +73,7 @@ import picocli.CommandLine.Spec;
       "  backlog         all controllers are down for --hold while clients retry; times run",
       "                  from their start",
       "  flood           --peak is offered for --hold; prints what is saved, and the recovery;",
-      "                  any --targets are slowed throughout, to lower the capacity",
+      "                  any --targets have one core each, and are slowed throughout",
       "  heavy           ten subnet moves at once, a drain of 40 switches and an import of",
       "                  3,000 tenants, with revocations beside them",
       "  giant           a tenant of 100,000 ports on 1,000 switches takes --giant-steps; the",
