@@ -134,6 +134,11 @@ final class Bed {
     }
   }
 
+  /** Chassis nodes that start from now on load this group, and are then sent the later ones. */
+  void pinSnapshots() {
+    upstreams.values().forEach(replicas -> replicas.forEach(Upstream::pinSnapshots));
+  }
+
   /** The logical node keeps its links, and hears of no further group. */
   void starve(String logical) {
     upstreams.remove(logical);

@@ -31,6 +31,19 @@ class SlowSwitchesTest {
           "chassis_audit_rules_per_second",
           0L);
 
+  /** Tables that are only summed need no memory. With this, each counts as a giant one. */
+  private static final Map<String, Long> GIANT_TABLES =
+      with(LITTLE_MEMORY, "chassis_summed_rules", 1);
+
+  /** Two are summed at once, as two are compared in {@link #LITTLE_MEMORY}. */
+  private static final Map<String, Long> FEW_READS = with(GIANT_TABLES, "chassis_resyncs", 2);
+
+  private static Map<String, Long> with(Map<String, Long> tuning, String name, long value) {
+    var more = new HashMap<>(tuning);
+    more.put(name, value);
+    return more;
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {400, 800, 1500})
   void aQuarterOfTheSwitchesAnswerLate(int millis) {
@@ -115,7 +128,7 @@ class SlowSwitchesTest {
 
   @Test
   void afterARestartOfBothReplicasATenantOnEverySwitchGetsItsRulesBeforeTheTablesAreRead() {
-    var bed = new Bed(1, 20, LITTLE_MEMORY);
+    var bed = new Bed(1, 20, FEW_READS);
     Predicate<Integer> unread = restartBothReplicas(bed);
     long began = bed.world.nanoTime();
     long group = bed.plug(1, 1, 2);
@@ -127,7 +140,7 @@ class SlowSwitchesTest {
 
   @Test
   void afterARestartOfBothReplicasRulesAreWrittenFirstAndAwaitedTablesReadFirst() {
-    var bed = new Bed(1, 20, LITTLE_MEMORY);
+    var bed = new Bed(1, 20, FEW_READS);
     Predicate<Integer> unread = restartBothReplicas(bed);
     long began = bed.world.nanoTime();
     long group = bed.plug(2, 20, 2);
@@ -149,10 +162,9 @@ class SlowSwitchesTest {
 
   @Test
   void tablesThatWereOnlyOutOfSightStayBehindOneThatAChangeWaitsFor() {
-    var tuning = new HashMap<>(LITTLE_MEMORY);
-    tuning.put("chassis_resync_bytes", 500_000L);
-    var bed = new Bed(1, 150, tuning);
-    Predicate<Integer> unread = restartBothReplicas(bed);
+    var bed = new Bed(1, 150, with(FEW_READS, "chassis_resyncs", 1));
+    var _ = restartBothReplicas(bed);
+    Predicate<Integer> unread = key -> bed.status().laggingByKey().containsKey((int) key);
     bed.hosts.get("chassis-1").kill();
     bed.world.run(Duration.ofSeconds(1));
     bed.machines.forEach(each -> each.host().pause());
@@ -160,6 +172,7 @@ class SlowSwitchesTest {
     bed.machines.forEach(each -> each.host().resume());
     bed.world.run(Duration.ofSeconds(1));
     List<Integer> left = bed.cloud.liveSwitches().stream().filter(unread).toList();
+    assertThat(left).hasSizeGreaterThan(100);
     for (int i = 0; i < 6; i++) {
       bed.cloud.ports.put(new Cloud.Slot(left.get(i * left.size() / 6), 2), 2);
     }
@@ -182,31 +195,63 @@ class SlowSwitchesTest {
     "AFTER_IT, AFTER_IT"
   })
   void aLargeTenantsChangeAroundAnOutageHoldsUpNoSmallOne(When large, When small) {
-    assertThat(timeToInstall(2, large, small, 25)).isLessThan(Duration.ofSeconds(5));
+    assertThat(timeToInstall(2, large, small, 25, FEW_READS, true))
+        .isLessThan(Duration.ofSeconds(5));
+    Map<String, Long> tuning = large == When.IN_THE_OUTAGE ? LITTLE_MEMORY : FEW_READS;
+    assertThat(timeToInstall(2, large, small, 25, tuning, false)).isLessThan(Duration.ofSeconds(5));
   }
 
   @Test
   void norOneThatIsOnEnoughSwitchesToBeACrowdToo() {
-    assertThat(timeToInstall(2, When.IN_THE_OUTAGE, When.AFTER_IT, 5))
+    assertThat(timeToInstall(2, When.IN_THE_OUTAGE, When.AFTER_IT, 5, LITTLE_MEMORY, false))
+        .isLessThan(Duration.ofSeconds(6));
+    assertThat(timeToInstall(2, When.IN_THE_OUTAGE, When.AFTER_IT, 5, FEW_READS, true))
         .isLessThan(Duration.ofSeconds(6));
   }
 
   @Test
-  @KnownBug("giant-tables-take-long-to-read")
   void norIsItLateItself() {
-    Duration took = timeToInstall(1, When.IN_THE_OUTAGE, When.AFTER_IT, 25);
+    Map<String, Long> tuning = with(GIANT_TABLES, "chassis_resync_bytes", 500_000);
+    assertThat(timeToInstall(1, When.IN_THE_OUTAGE, When.AFTER_IT, 25, tuning, true))
+        .isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  @KnownBug("giant-tables-take-long-to-read")
+  void notEvenIfItsTablesMustBeCompared() {
+    Duration took = timeToInstall(1, When.IN_THE_OUTAGE, When.AFTER_IT, 25, LITTLE_MEMORY, false);
     KnownBugs.demand(() -> assertThat(took).isLessThan(Duration.ofSeconds(10)));
   }
 
-  /** Tenant 1 is the large one. Late answers and little memory stand in for giant tables. */
-  private static Duration timeToInstall(int tenant, When large, When small, int apart) {
-    var bed = new Bed(1, 150, LITTLE_MEMORY);
+  @Test
+  void smallTablesShareTheirPlacesSoThatLateAnswersDoNotAddUp() {
+    var bed = new Bed(1, 150, Map.of("chassis_drivers", 1L, "chassis_resyncs", 4L));
+    var _ = restartBothReplicas(bed);
+    assertThat(bed.install(bed.plug(1, 1, 2), 1)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  /**
+   * Tenant 1 is the large one. Late answers and the tuning stand in for giant tables.
+   *
+   * @param fromThePast false if the replicas cannot load the group at which the switches stand
+   */
+  private static Duration timeToInstall(
+      int tenant,
+      When large,
+      When small,
+      int apart,
+      Map<String, Long> tuning,
+      boolean fromThePast) {
+    var bed = new Bed(1, 150, tuning);
     for (int key = 1; key <= 150; key++) {
       bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
     }
     bed.cloud.policies.put(1, 1000);
     bed.commit();
     bed.converge();
+    if (fromThePast) {
+      bed.pinSnapshots();
+    }
     List<String> nodes = List.of("chassis-0", "chassis-1");
     nodes.forEach(name -> bed.hosts.get(name).kill());
     bed.cloud.policies.put(1, large == When.IN_THE_OUTAGE ? 1001 : 1000);
@@ -278,7 +323,11 @@ class SlowSwitchesTest {
     bed.commit();
     bed.converge();
     bed.machines.subList(0, 20).forEach(each -> each.dumpsTake(Duration.ofSeconds(2)));
+    bed.hosts.get("chassis-0").kill();
     bed.hosts.get("chassis-1").kill();
+    bed.cloud.policies.put(1, 1001); // So a sum will not do.
+    bed.commit();
+    bed.world.run(GAP);
     bed.start("chassis-0");
     bed.world.run(Duration.ofSeconds(1));
     bed.machine(21).restart();

@@ -11,6 +11,7 @@ import dev.tern.stream.SnapshotSource;
 import dev.tern.stream.StreamSender;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Stands in for one logical replica, with a real sender. */
 final class Upstream implements SnapshotSource {
@@ -21,6 +22,9 @@ final class Upstream implements SnapshotSource {
   private final StreamSender sender;
   private Plan plan;
   private long group;
+  private @Nullable Past pinned;
+
+  private record Past(Position position, Plan plan) {}
 
   Upstream(Loop loop, Replica replica, long cluster, int rules, Plan plan, long group) {
     this.loop = loop;
@@ -39,6 +43,11 @@ final class Upstream implements SnapshotSource {
 
   void skipTo(Plan next) {
     loop.execute(() -> plan = next.under(rules));
+  }
+
+  /** Later snapshots are of this group, as if the switches were known to stand there. */
+  void pinSnapshots() {
+    loop.execute(() -> pinned = new Past(position(), plan));
   }
 
   void publish(Plan committed) {
@@ -72,8 +81,10 @@ final class Upstream implements SnapshotSource {
 
   @Override
   public void capture(Feed feed, Consumer<Snapshot> done) {
+    Past past = pinned == null ? new Past(position(), plan) : pinned;
     done.accept(
         new Snapshot(
-            position(), plan.recordsSince(Plan.EMPTY, shard, feed.switches()::own).iterator()));
+            past.position,
+            past.plan.recordsSince(Plan.EMPTY, shard, feed.switches()::own).iterator()));
   }
 }

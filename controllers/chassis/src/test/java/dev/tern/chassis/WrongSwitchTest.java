@@ -262,6 +262,19 @@ class WrongSwitchTest {
     }
   }
 
+  /** No bundle comes first, whose swap would fail on some of these. */
+  @ParameterizedTest
+  @EnumSource
+  void anEditOfAnIdleSwitchThatNoReplicaCouldReachIsRepaired(Edit edit) {
+    bed.world.cut("chassis-0", "machine-2");
+    bed.world.cut("chassis-1", "machine-2");
+    bed.world.run(ofSeconds(10));
+    edit.make.accept(this);
+    bed.world.run(ofSeconds(10));
+    bed.world.heal();
+    assertThat(bed.world.runUntil(this::right, ofSeconds(5))).isTrue();
+  }
+
   /** The cut is short enough for the connections to survive it. */
   @Test
   void aStandbyThatWasCutOffTooReadsTheTableBeforeItWrites() {

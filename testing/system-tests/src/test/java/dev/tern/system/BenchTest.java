@@ -60,7 +60,6 @@ class BenchTest {
             "--duration=2s",
             "--tls",
             "--retry-for=2m",
-            "--max-delay=2m",
             "--logical=2",
             "--chassis=2");
 

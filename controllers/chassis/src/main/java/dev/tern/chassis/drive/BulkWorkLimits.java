@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * and chores. It goes by how long those updates take.
  */
 final class BulkWorkLimits {
+  /** The parts of a place. Small tables that are only summed share one. */
+  static final int PLACE = 64;
+
   /** Chores are the reads and version-only bundles that no update is waiting for. */
   private static final int CHORES_PER_TICK = 128;
 
@@ -84,8 +87,10 @@ final class BulkWorkLimits {
   private final ChassisTimings pace;
   private final Map<Need, SequencedSet<SwitchControl>> lines = new EnumMap<>(Need.class);
 
+  // In parts of a place.
   private int reading;
   private int pressing;
+
   private int ticksBusy;
   private int inLine;
   private long newestClaim;
@@ -162,7 +167,11 @@ final class BulkWorkLimits {
   /** Takes room for a routine audit. */
   void takeAudit(int rules) {
     auditRules -= rules + 1;
-    reading++;
+    reading += PLACE;
+  }
+
+  int partsToSum(int rules) {
+    return Math.clamp(Math.ceilDiv((long) PLACE * rules, pace.rulesPerPlace()), 1, PLACE);
   }
 
   /** Takes room to read the table, or puts the switch in line for it. */
@@ -178,19 +187,20 @@ final class BulkWorkLimits {
     }
     inLine -= line(need).remove(control) ? 1 : 0;
     checkRules -= need == Need.CHECK ? Math.max(control.jobs.rulesToCheck(), RULES_PER_TABLE) : 0;
-    pressing += need.pressing() ? 1 : 0;
-    reading += need == Need.SLOW ? 0 : 1;
+    int parts = control.jobs.room.parts();
+    pressing += need.pressing() ? parts : 0;
+    reading += need == Need.SLOW ? 0 : parts;
     return true;
   }
 
   /** Takes room for the resync of a switch that has had its turn with its claim. */
   void takeAfterClaim() {
-    reading++;
+    reading += PLACE;
   }
 
-  void giveBack(Need need) {
-    pressing -= need.pressing() ? 1 : 0;
-    reading--;
+  void giveBack(Need need, int parts) {
+    pressing -= need.pressing() ? parts : 0;
+    reading -= parts;
   }
 
   /**
@@ -260,16 +270,17 @@ final class BulkWorkLimits {
   private boolean hasRoom(Need need) {
     boolean patient = ticksBusy < PATIENCE_TICKS || need.holdsNothingUp();
     int room = Math.ceilDiv(pace.resyncs(), pace.drivers() * (patient ? share() : 1));
+    int taken = reading / PLACE;
     if (need == Need.SLOW) {
       return true;
     } else if (need.pressing()) {
-      return reading < room || pressing == 0;
+      return taken < room || pressing == 0;
     }
     return line(Need.RESYNC).isEmpty()
         && line(Need.PROOF).isEmpty()
-        && reading < Math.max(1, room * 3 / 4)
-        && (need.holdsNothingUp() || reading <= ticksBusy / TICKS_PER_PLACE)
-        && (pressing == 0 || reading - pressing < room / 4)
+        && taken < Math.max(1, room * 3 / 4)
+        && (need.holdsNothingUp() || taken <= ticksBusy / TICKS_PER_PLACE)
+        && (pressing == 0 || (reading - pressing) / PLACE < room / 4)
         && (need != Need.CHECK || checkRules > 0);
   }
 }

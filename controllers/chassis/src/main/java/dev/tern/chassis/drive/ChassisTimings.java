@@ -13,6 +13,7 @@ import dev.tern.node.Tuning;
  * @param takeoverTicks how long a twin or a switch may be silent before the other replica steps in
  * @param bundles how many small bundles to near switches may be on their way at once
  * @param resyncs how many whole tables may be on their way at once
+ * @param rulesPerPlace tables that are only summed count as one of those, up to so many rules
  * @param resyncBytes how much memory those may hold, and the slow ones that no longer count
  * @param auditPeriodNanos the least time between two audits of one switch
  * @param gatherNanos how long a driver may hold an outcome, to pass it on with others
@@ -23,6 +24,7 @@ public record ChassisTimings(
     int drivers,
     int bundles,
     int resyncs,
+    int rulesPerPlace,
     long resyncBytes,
     long auditPeriodNanos,
     long auditRulesPerSecond,
@@ -48,6 +50,7 @@ public record ChassisTimings(
         tuning.getInt(Tunable.CHASSIS_DRIVERS),
         tuning.getInt(Tunable.CHASSIS_BUNDLES),
         tuning.getInt(Tunable.CHASSIS_RESYNCS),
+        tuning.getInt(Tunable.CHASSIS_SUMMED_RULES),
         tuning.getAtLeastByDefault(
             Tunable.CHASSIS_RESYNC_BYTES, Runtime.getRuntime().maxMemory() / 4),
         MILLISECONDS.toNanos(tuning.get(Tunable.CHASSIS_AUDIT_PERIOD_MS)),

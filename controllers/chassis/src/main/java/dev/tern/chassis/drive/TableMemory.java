@@ -58,7 +58,7 @@ final class TableMemory {
 
   boolean fits(long bytes, boolean slow) {
     long overdraft = bytes <= shareBytes / SMALL_PARTS ? shareBytes / OVERDRAFT_PARTS / 2 : 0;
-    return used(slow) == 0 || used(slow) + bytes <= shareBytes + overdraft;
+    return bytes == 0 || used(slow) == 0 || used(slow) + bytes <= shareBytes + overdraft;
   }
 
   Lease take(long bytes, boolean slow) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What one switch holds while a job needs its whole table: a place in the {@link BulkWorkLimits},
  * and {@link TableMemory}. A job that takes long goes on without its place, but never without its
  * memory. If the slow have no more of that and others wait, it is broken off, and the switch then
- * waits among the slow.
+ * waits among the slow. A {@link Job.Sum} holds no memory, and of a place only its table's part.
  */
 final class TableRoom {
   /** A driver that is busy skips ticks. It thus takes on no more because of its own slowness. */
@@ -24,6 +24,8 @@ final class TableRoom {
   final PendingTableReads.Member crowd;
 
   private @Nullable Need place;
+  private int parts;
+  private boolean sums;
   private TableMemory.@Nullable Lease lease;
 
   // What the last job has taught, if it was broken off.
@@ -38,6 +40,9 @@ final class TableRoom {
 
   /** A guess at what the job will hold. A switch with no version has few rules to list, if any. */
   long bytes() {
+    if (sums) {
+      return 0;
+    }
     long rules = Math.max(0, control.table.rules) + 1L;
     long strays =
         switch (control.author) {
@@ -48,9 +53,24 @@ final class TableRoom {
     return Math.max(leastBytes, rules * Job.WANTED_BYTES + strays * Job.USUAL_LISTED_BYTES);
   }
 
+  /** How much of a {@link BulkWorkLimits#PLACE} the job takes. */
+  int parts() {
+    return sums ? allowance.partsToSum(control.table.rules) : BulkWorkLimits.PLACE;
+  }
+
   /** Takes room, or puts the switch in line for it. */
   boolean take(Need need) {
-    Need asked = slow ? Need.SLOW : need.pressing() && inCrowd() ? Need.CROWD : need;
+    sums = false;
+    return ask(need);
+  }
+
+  boolean takeToSum(Need need) {
+    sums = true;
+    return ask(need);
+  }
+
+  private boolean ask(Need need) {
+    Need asked = slow && !sums ? Need.SLOW : need.pressing() && inCrowd() ? Need.CROWD : need;
     boolean taken = allowance.take(asked, control);
     if (taken) {
       hold(asked);
@@ -70,6 +90,7 @@ final class TableRoom {
 
   /** Takes room for a routine audit, if there is any. */
   boolean takeForAudit() {
+    sums = false;
     boolean fits = allowance.memory.fits(bytes(), false);
     if (fits) {
       allowance.takeAudit(control.jobs.rulesToCheck());
@@ -80,6 +101,7 @@ final class TableRoom {
 
   /** Takes again what the switch has just held for its claim. */
   void takeAfterClaim() {
+    sums = false;
     allowance.takeAfterClaim();
     hold(Need.TAKEOVER);
   }
@@ -87,7 +109,8 @@ final class TableRoom {
   private void hold(Need need) {
     crowd.leave();
     place = need == Need.SLOW ? null : need;
-    lease = allowance.memory.take(bytes(), need == Need.SLOW);
+    parts = parts();
+    lease = sums ? null : allowance.memory.take(bytes(), need == Need.SLOW);
   }
 
   /** Call on every tick of a job. */
@@ -126,7 +149,7 @@ final class TableRoom {
 
   private void givePlaceBack() {
     if (place != null) {
-      allowance.giveBack(place);
+      allowance.giveBack(place, parts);
       place = null;
     }
   }

@@ -7,6 +7,7 @@ import dev.tern.universal.InterfaceMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One dump, as its parts arrive. The agent's tables are left out. */
@@ -16,14 +17,30 @@ final class FlowDump {
   final List<EncodedRule> versionTable = new ArrayList<>(1);
 
   private final @Nullable TableComparison comparison;
+  private final @Nullable ToLongFunction<EncodedRule> digests;
+  private long sum;
+  private boolean versionRespelled;
   private int rules;
   private long heldBytes;
   private boolean sealedByAgent;
 
-  /** With no comparison, it keeps only the version's table. */
-  FlowDump(@Nullable TableComparison comparison) {
+  private FlowDump(
+      @Nullable TableComparison comparison, @Nullable ToLongFunction<EncodedRule> digests) {
     this.comparison = comparison;
+    this.digests = digests;
     heldBytes = comparison == null ? 0 : (long) Job.WANTED_BYTES * comparison.ownRules();
+  }
+
+  static FlowDump ofVersion() {
+    return new FlowDump(null, null);
+  }
+
+  static FlowDump comparing(TableComparison comparison) {
+    return new FlowDump(comparison, null);
+  }
+
+  static FlowDump summing(ToLongFunction<EncodedRule> digests) {
+    return new FlowDump(null, digests);
   }
 
   void add(EncodedRule asListed) {
@@ -36,6 +53,9 @@ final class FlowDump {
     boolean kept = false;
     if (table == Version.TABLE) {
       kept = versionTable.add(asListed.respelled());
+      versionRespelled |= !versionTable.getLast().equals(asListed);
+    } else if (digests != null) {
+      sum += digests.applyAsLong(asListed);
     } else if (comparison != null) {
       kept = !comparison.listed(asListed);
       sealedByAgent |= kept && table == 0 && asListed.respelled().equals(InterfaceMap.SEAL);
@@ -46,6 +66,15 @@ final class FlowDump {
   /** The version too. */
   int rules() {
     return rules;
+  }
+
+  /** Of the digests of all rules outside the version's table, if it is {@link #summing}. */
+  long sum() {
+    return sum;
+  }
+
+  boolean versionRespelled() {
+    return versionRespelled;
   }
 
   boolean sealedByAgent() {

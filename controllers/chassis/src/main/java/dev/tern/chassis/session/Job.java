@@ -57,6 +57,15 @@ public sealed interface Job {
   }
 
   /**
+   * Reads the whole table, keeps none of it, and writes nothing. The table is checked if it still
+   * has the version, and its rules' digests add up to the one that the version names. So it needs
+   * neither the wanted rules nor memory, but cannot say what differs.
+   *
+   * @param rules about how many the table has
+   */
+  record Sum(Version held, int rules) implements Job {}
+
+  /**
    * Reads the whole table and, if the switch holds {@code from} or a version on the way to {@code
    * to}, makes it equal to the fill in one bundle.
    *

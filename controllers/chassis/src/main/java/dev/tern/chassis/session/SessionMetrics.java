@@ -47,6 +47,13 @@ final class SessionMetrics {
           .withoutExemplars()
           .register();
 
+  static final Counter WRONG_SUMS =
+      Counter.builder()
+          .name("tern_chassis_wrong_sums_total")
+          .help("Tables that nobody had watched, whose rules did not add up to their version")
+          .withoutExemplars()
+          .register();
+
   private SessionMetrics() {}
 
   static void committed(Job job, int rules) {

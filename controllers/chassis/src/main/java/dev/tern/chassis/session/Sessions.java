@@ -24,6 +24,7 @@ public final class Sessions {
   final Loop loop;
   final BulkWork bulk;
   final LateAnswerProbes nudges;
+  final ListedDigests digests = new ListedDigests();
   final @Nullable Tls keys;
   private final Loops loops;
 

@@ -38,7 +38,7 @@ public final class DesiredTable {
     this.featureRules = featureRules;
   }
 
-  static long digestOf(EncodedRule rule) {
+  public static long digestOf(EncodedRule rule) {
     return Digests.of(rule.bytes());
   }
 

@@ -135,6 +135,7 @@ class RealSwitchFaultTest {
     assertThat(agesInSeconds(server)).hasSameSizeAs(before).allMatch(age -> age >= seconds);
     assertThat(rules(server)).isEqualTo(before);
     assertThat(chassisMetric("tern_chassis_rule_writes_total")).isZero();
+    assertThat(chassisMetric("tern_chassis_wrong_sums_total")).isZero();
   }
 
   @Test
