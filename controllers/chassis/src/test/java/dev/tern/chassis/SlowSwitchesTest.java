@@ -211,9 +211,8 @@ class SlowSwitchesTest {
 
   @Test
   void norIsItLateItself() {
-    Map<String, Long> tuning = with(GIANT_TABLES, "chassis_resync_bytes", 500_000);
-    assertThat(timeToInstall(1, When.IN_THE_OUTAGE, When.AFTER_IT, 25, tuning, true))
-        .isLessThan(Duration.ofSeconds(10));
+    assertThat(timeToInstall(1, When.IN_THE_OUTAGE, When.AFTER_IT, 25, GIANT_TABLES, true))
+        .isLessThan(Duration.ofSeconds(1));
   }
 
   @Test

@@ -129,7 +129,7 @@ public sealed interface Reply
     boolean more = (in.readUnsignedShort() & 1) != 0;
     in.skipBytes(4);
     return switch (kind) {
-      case Messages.FLOW_DESCRIPTIONS -> new Flows(xid, readAll(in, RuleCodec::readDumped), more);
+      case Messages.FLOW_DESCRIPTIONS -> new Flows(xid, ListedRules.all(in), more);
       case Messages.FLOW_MONITOR -> new Edits(xid, readAll(in, FlowEvent::read), more);
       case SwitchPort.DESCRIPTIONS -> new Ports(xid, readAll(in, SwitchPort::read), more);
       case PortTraffic.STATISTICS -> new Traffic(xid, readAll(in, PortTraffic::read));

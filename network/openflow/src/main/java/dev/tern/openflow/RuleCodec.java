@@ -10,13 +10,11 @@ import io.netty.buffer.UnpooledHeapByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Converts between a {@link Rule}, the layout of an {@link EncodedRule}, and a dump's entries. */
+/** Converts between a {@link Rule} and the layout of an {@link EncodedRule}. */
 final class RuleCodec {
   static final int GOTO_TABLE = 1;
   static final int APPLY_ACTIONS = 4;
   static final int OXM_MATCH = 1;
-
-  private static final int DUMPED_MATCH = 24;
 
   private RuleCodec() {}
 
@@ -38,27 +36,6 @@ final class RuleCodec {
     int priority = in.readUnsignedShort();
     Match match = readMatch(in);
     return new Rule(table, priority, match, readInstructions(in), cookie);
-  }
-
-  /**
-   * Copies one entry of a flow dump, with the order and spelling that the switch gave its fields.
-   */
-  static EncodedRule readDumped(ByteBuf dump) {
-    int start = dump.readerIndex();
-    int end = dump.skipBytes(dump.getUnsignedShort(start)).readerIndex();
-    int match = start + DUMPED_MATCH;
-    int matchBytes = paddedLength(dump, match);
-    int instructions =
-        match + matchBytes + paddedLength(dump, match + matchBytes); // Past the counters.
-    unless(instructions <= end, "a listed rule is cut short");
-    byte[] bytes = new byte[EncodedRule.MATCH + matchBytes + end - instructions];
-    dump.getBytes(start + 16, bytes, 0, 8); // The cookie.
-    dump.getBytes(start + 8, bytes, 8, 4); // The timeouts.
-    bytes[13] = dump.getByte(start + 4); // The table.
-    dump.getBytes(start + 6, bytes, 14, 2); // The priority.
-    dump.getBytes(match, bytes, EncodedRule.MATCH, matchBytes);
-    dump.getBytes(instructions, bytes, EncodedRule.MATCH + matchBytes, end - instructions);
-    return new EncodedRule(bytes);
   }
 
   /** Spells the match and the instructions as Tern does, unless they are foreign. */
@@ -99,13 +76,9 @@ final class RuleCodec {
 
   /** Takes a structure whose length, at offset 2, leaves out its padding. */
   private static ByteBuf readPadded(ByteBuf in) {
-    return in.readSlice(paddedLength(in, in.readerIndex()));
-  }
-
-  private static int paddedLength(ByteBuf in, int at) {
-    int length = in.getUnsignedShort(at + 2);
+    int length = in.getUnsignedShort(in.readerIndex() + 2);
     unless(length >= 4, "a match has an impossible length");
-    return (length + 7) & ~7;
+    return in.readSlice((length + 7) & ~7);
   }
 
   private static Match readMatch(ByteBuf in) {

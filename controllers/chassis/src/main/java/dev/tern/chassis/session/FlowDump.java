@@ -3,6 +3,7 @@ package dev.tern.chassis.session;
 import dev.tern.chassis.table.TableComparison;
 import dev.tern.node.ProtocolException;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.ListedRules;
 import dev.tern.universal.InterfaceMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ final class FlowDump {
   final List<EncodedRule> versionTable = new ArrayList<>(1);
 
   private final @Nullable TableComparison comparison;
-  private final @Nullable ToLongFunction<EncodedRule> digests;
+  private final @Nullable ToLongFunction<ListedRules> digests;
   private long sum;
   private boolean versionRespelled;
   private int rules;
@@ -25,7 +26,7 @@ final class FlowDump {
   private boolean sealedByAgent;
 
   private FlowDump(
-      @Nullable TableComparison comparison, @Nullable ToLongFunction<EncodedRule> digests) {
+      @Nullable TableComparison comparison, @Nullable ToLongFunction<ListedRules> digests) {
     this.comparison = comparison;
     this.digests = digests;
     heldBytes = comparison == null ? 0 : (long) Job.WANTED_BYTES * comparison.ownRules();
@@ -39,12 +40,13 @@ final class FlowDump {
     return new FlowDump(comparison, null);
   }
 
-  static FlowDump summing(ToLongFunction<EncodedRule> digests) {
+  static FlowDump summing(ToLongFunction<ListedRules> digests) {
     return new FlowDump(null, digests);
   }
 
-  void add(EncodedRule asListed) {
-    int table = asListed.table();
+  /** Takes the rule at which the dump stands. */
+  void add(ListedRules listed) {
+    int table = listed.table();
     if (InterfaceMap.hasTable(table)) {
       return;
     } else if (++rules > MOST_RULES) {
@@ -52,15 +54,17 @@ final class FlowDump {
     }
     boolean kept = false;
     if (table == Version.TABLE) {
+      EncodedRule asListed = listed.rule();
       kept = versionTable.add(asListed.respelled());
       versionRespelled |= !versionTable.getLast().equals(asListed);
     } else if (digests != null) {
-      sum += digests.applyAsLong(asListed);
+      sum += digests.applyAsLong(listed);
     } else if (comparison != null) {
+      EncodedRule asListed = listed.rule();
       kept = !comparison.listed(asListed);
       sealedByAgent |= kept && table == 0 && asListed.respelled().equals(InterfaceMap.SEAL);
     }
-    heldBytes += kept ? Job.LISTED_BYTES + asListed.bytes().length : 0;
+    heldBytes += kept ? Job.LISTED_BYTES + listed.length() : 0;
   }
 
   /** The version too. */

@@ -1,7 +1,7 @@
 package dev.tern.chassis.session;
 
 import dev.tern.chassis.table.DesiredTable;
-import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.ListedRules;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.lang.ref.WeakReference;
@@ -27,7 +27,7 @@ final class ListedDigests {
    *
    * @param respells false if the switch is expected to list rules as they were written
    */
-  ToLongFunction<EncodedRule> forTable(int rules, boolean respells) {
+  ToLongFunction<ListedRules> forTable(int rules, boolean respells) {
     if (!respells) {
       return DesiredTable::digestOf;
     } else if (rules < LARGE_TABLE) {
@@ -56,7 +56,7 @@ final class ListedDigests {
     return known;
   }
 
-  private static long asWritten(EncodedRule listed) {
-    return DesiredTable.digestOf(listed.respelled());
+  private static long asWritten(ListedRules listed) {
+    return DesiredTable.digestOf(listed.rule().respelled());
   }
 }

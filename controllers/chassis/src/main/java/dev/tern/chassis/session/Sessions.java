@@ -2,6 +2,7 @@ package dev.tern.chassis.session;
 
 import dev.tern.node.Loop;
 import dev.tern.node.Tls;
+import dev.tern.openflow.ListedRules;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ public final class Sessions {
   final Loop loop;
   final BulkWork bulk;
   final LateAnswerProbes nudges;
+  final ListedRules listed = new ListedRules();
   final ListedDigests digests = new ListedDigests();
   final @Nullable Tls keys;
   private final Loops loops;

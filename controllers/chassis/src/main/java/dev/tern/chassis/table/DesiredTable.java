@@ -2,6 +2,7 @@ package dev.tern.chassis.table;
 
 import dev.tern.node.Digests;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.ListedRules;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import dev.tern.universal.SwitchFeature;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -40,6 +41,11 @@ public final class DesiredTable {
 
   public static long digestOf(EncodedRule rule) {
     return Digests.of(rule.bytes());
+  }
+
+  /** The same for the rule at which a dump stands, as the switch has spelled it. */
+  public static long digestOf(ListedRules listed) {
+    return Digests.HASH.hashBytesToLong(listed.array(), listed.offset(), listed.length());
   }
 
   /** Moves on by the next change, in order of group. */

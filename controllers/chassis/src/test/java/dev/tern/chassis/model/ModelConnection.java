@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The switch's side of OpenFlow 1.5 on one connection, which has one bundle at a time. */
-final class ModelConnection implements LinkHandler {
+public final class ModelConnection implements LinkHandler {
   private static final int HELLO = 0;
   private static final int ERROR = 1;
   private static final int ECHO = 2;
@@ -204,7 +204,8 @@ final class ModelConnection implements LinkHandler {
         });
   }
 
-  private static void describe(ByteBuf out, EncodedRule rule) {
+  /** Appends an entry of a dump. */
+  public static void describe(ByteBuf out, EncodedRule rule) {
     ByteBuf in = Unpooled.wrappedBuffer(rule.bytes());
     int start = out.writerIndex();
     out.writeInt(0).writeByte(rule.table()).writeByte(0).writeShort(rule.priority());

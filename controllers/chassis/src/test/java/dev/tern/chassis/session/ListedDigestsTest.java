@@ -2,12 +2,17 @@ package dev.tern.chassis.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.chassis.model.ModelConnection;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.ListedRules;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,8 +43,21 @@ class ListedDigestsTest {
     long digest = table.stream().mapToLong(DesiredTable::digestOf).sum();
     var digests = new ListedDigests();
     for (var each : List.of(digests.forTable(rules, true), digests.forTable(rules, true))) {
-      assertThat(dump.stream().mapToLong(each).sum()).isEqualTo(digest);
+      assertThat(sum(dump, each)).isEqualTo(digest);
     }
-    assertThat(dump.stream().mapToLong(digests.forTable(rules, false)).sum()).isNotEqualTo(digest);
+    assertThat(sum(dump, digests.forTable(rules, false))).isNotEqualTo(digest);
+    assertThat(sum(table, digests.forTable(rules, false))).isEqualTo(digest);
+  }
+
+  private static long sum(List<EncodedRule> dump, ToLongFunction<ListedRules> digests) {
+    ByteBuf part = Unpooled.buffer().writeZero(16);
+    dump.forEach(rule -> ModelConnection.describe(part, rule));
+    var listed = new ListedRules();
+    var _ = listed.begin(part);
+    long sum = 0;
+    while (listed.next()) {
+      sum += digests.applyAsLong(listed);
+    }
+    return sum;
   }
 }
