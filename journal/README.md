@@ -159,6 +159,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [coming-back](coming-back.md) | Frequent snapshots that share their answers; what else made a restart take 17 s |
 | [returning](returning.md) | A large member's return, stage by stage; what a change costs the log's threads |
 | [loading-side-by-side](loading-side-by-side.md) | Snapshots from where the switches stand, offered before the replay and built once |
+| [sums](sums.md) | After a restart, a table is proved by the digest in its own version |
 | [write-first](write-first.md) | A replica that has just started takes a switch's version at its word |
 | [rebuild-from-the-past](rebuild-from-the-past.md) | A logical replica loads the group at which its receivers wait, so none of them reloads |
 | [cold-start](cold-start.md) | A class archive and not the AOT cache; less inlining; a heap that follows the state |

@@ -64,14 +64,14 @@ The times are of the giant's slowest change, and include the outage. The checker
 | until the switches had it | 9.2, 6.5, 6.2 | 3.7, 10.2, 2.9 |
 | until the answer `installed` | 9.5, 6.6, 6.3 | 5.9, 15.2, 5.2 |
 
-That answer [still waits for every table to be read](bugs/giant-tables-take-long-to-read.md).
+That answer still waits for every table to be read, which is [quicker now](sums.md).
 
 ## What is left
 
 The controllers' 19 cores are now busy from the first second to the last, so the next gain must come from less work.
 
-- Changes are let in only at 5.1 to 6.0 s, once the chassis layer has loaded. That wait kept a loading layer from reading tables first, which it no longer does. Ending it has not been timed.
-- The answer `installed` waits until its tables are read, and reads yield to the backlog's bundles. At full size that probably passes 10 s, and is the next thing to mend.
+- Changes are let in only at 5.1 to 6.0 s, once the chassis layer has loaded. That wait kept a loading layer from reading tables first, which it no longer does. Ending it [gained nothing clear](sums.md#what-else-was-tried).
+- The answer `installed` waits until its tables are read, and reads yield to the backlog's bundles. At full size that passed 10 s, until [tables were summed](sums.md).
 - The slowest input controller is ready at 4.5 to 5.1 s, after a replay of 2 s beside the other layers' loads.
 - An heir spends 1 s of its 2.1 waiting for the planner.
 

@@ -33,3 +33,42 @@ So the version rule, which is read first, tells whether this switch has its own 
 For large tables a driver remembers each listed digest's written one, since all its switches list the same rules.
 
 **Simulated switches list rules as they were written,** so the figures below leave that cost out, as the earlier ones did.
+In a loop on one core of a busy machine, respelling a rule took about 0.9 µs. No real switch's giant table was timed.
+
+### Rules without objects
+
+With sums, the giant's 200 million rules were still read at only 20 million a second, on eight cores. Half of that went to copying each rule out of Netty's buffer in five pieces, each with its own checks.
+`ListedRules` copies a whole message once, and rearranges each rule where it lies. A sum then makes no object at all.
+
+## Figures
+
+These are single runs in this order, on one fresh machine of 32 cores, with sums but not yet `ListedRules`. **The checker passed in all of them.** Times are seconds from the start.
+`experiments/backlog/timeline.py` gives the cores and the reads for each second.
+
+| `--scenario backlog` | Also | Waited for the host | Tables read by | First; last install | 429s |
+| --- | --- | --- | --- | --- | --- |
+| `--hold 6s --peak 20000` | | 2 | 8 to 10 | 6.3; 16.3 | 0 |
+| | **open** | 2 | 10 | 6.5; 14.6 | 934 |
+| | **one** below the input layer | 1 | 8 | 6.0; 13.5 | 0 |
+| | **open**, **one**, **AOT** | 54 | 6 to 8 | 4.3; 18.5 | 6,858 |
+| | **open**, **one** | 28 | 8 | 5.2; 15.2 | 2,709 |
+| `--hold 1s` | | 1 | 7 | 5.2; 7.5 | 0 |
+| | **open**, **AOT**, **one** below the input layer | 0 | 7 | 5.0; 7.3 | 0 |
+
+The first run also paid for the machine's untouched memory.
+
+## What else was tried
+
+- **Open** lets changes in once the log is ready, without waiting for the chassis layer. The cores are full by then, so it only reorders the work: in one run the last chassis node loaded 2 s later.
+  Admission also sees no progress below, and refuses. The wait stays.
+- **One** is [the single optimizing compiler](heaps.md#cold-code). Everywhere, it brings the first install a second sooner, and slows the drain. Below the input layer alone it gave the best large backlog, but by less than single runs differ, and it did nothing for the small one. It stays off.
+- **AOT** is the JDK's cache with profiles, from `experiments/heaps/aot`. With it, input controllers listened about half a second sooner. It again showed no gain for the last change, and costs 20 s of each build.
+
+## What is left
+
+From the first second to the last of the large backlog, the controllers' 19 cores are full. The compilers take a third, mostly for the input layer.
+A fifth to a third of the 200s answer copies, which the generator sends after a second without an answer. On starved cores, the last 4 s were two wide tenants' changes, which admission holds back by design.
+
+## Wrong guesses
+
+- That memory was what held a real giant's reads back, as it does in the simulation. At the real size it allowed more reads than the places did, and the cost was in each rule.

@@ -6,7 +6,7 @@
 The table is listed as "being checked" from then until it has been read, and confirms nothing meanwhile. So the rules land at once, and only the word `installed` waits.
 Tables that have been written to are read first, and the rest right behind them.
 
-The first design let the version confirm groups too, which [broke a promise](bugs/unread-table-confirms.md). No cheaper proof than a read was found: a switch can count its rules, but an edit need not change their number.
+The first design let the version confirm groups too, which [broke a promise](bugs/unread-table-confirms.md). No cheaper proof than a read was found: a switch can count its rules, but an edit need not change their number. The read itself [became cheaper later](sums.md).
 
 It still reads first after a reconnection, or if it has heard an edit.
 
