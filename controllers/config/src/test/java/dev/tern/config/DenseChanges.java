@@ -19,9 +19,17 @@ public final class DenseChanges {
   private final SplittableRandom random;
   private ArrayNode ops = Json.MAPPER.createArrayNode();
   private long count;
+  private boolean providers;
 
   public DenseChanges(long seed) {
     random = new SplittableRandom(seed);
+  }
+
+  /** In these, the tenants' first networks share a physical segment with their routers. */
+  public static DenseChanges onProviderNetworks(long seed) {
+    var changes = new DenseChanges(seed);
+    changes.providers = true;
+    return changes;
   }
 
   /** The operations of the next change, which the parser has accepted. */
@@ -44,6 +52,12 @@ public final class DenseChanges {
     }
   }
 
+  /** The same as JSON. */
+  public ArrayNode nextAsJson() {
+    var _ = next();
+    return ops;
+  }
+
   private void setScene(int part) {
     if (part == 0) {
       for (int i = 0; i < 3; i++) {
@@ -54,6 +68,15 @@ public final class DenseChanges {
           .putArray("switches")
           .add("switch0")
           .add("switch1");
+      if (providers) {
+        op("put", Kind.EXTERNAL_NETWORK, "", "external_network1")
+            .put("cidr", "10.0.0.0/28")
+            .put("cidr6", "fd00::/64")
+            .put("vlan", 7)
+            .putArray("switches")
+            .add("switch1")
+            .add("switch2");
+      }
       return;
     }
     if (part == 3) {
@@ -83,7 +106,12 @@ public final class DenseChanges {
     op("put", Kind.FLOATING_IP, tenant, "floating_ip0")
         .put("external_network", "external_network0")
         .put("port", "port0");
-    if (chance(50)) {
+    if (providers) {
+      op("patch", Kind.NETWORK, tenant, "network0").put("external_network", "external_network1");
+      op("patch", Kind.SUBNET, tenant, "subnet0")
+          .put("gateway_ip", "10.0.0." + part)
+          .put("cidr6", pick("fd00::/64", null));
+    } else if (chance(50)) {
       op("put", Kind.PORT, tenant, "port2").put("subnet", "subnet0");
       fillBalancer(op("put", Kind.LOAD_BALANCER, tenant, "load_balancer0"), true);
     }
@@ -103,6 +131,11 @@ public final class DenseChanges {
       boolean put = roll < 55;
       ObjectNode write = op(put ? "put" : "patch", kind, tenant, name);
       fill(write, kind, put);
+      if (providers && kind == Kind.NETWORK) {
+        maybe(30, () -> write.put("external_network", nameOrNull(Kind.EXTERNAL_NETWORK)));
+      } else if (providers && kind == Kind.EXTERNAL_NETWORK) {
+        maybe(20, () -> write.put("vlan", pick(7, 8, null)).put("physical_network", "rack"));
+      }
       maybe(10, () -> write.putObject("labels").put(pick("a", "b"), pick("x", "y", null)));
       maybe(5, () -> write.put("description", pick("", "text", null)));
       maybe(2, () -> write.put(pick("revision", "if_revision"), random.nextLong(1 + count / 3)));

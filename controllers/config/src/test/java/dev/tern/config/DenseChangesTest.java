@@ -27,9 +27,18 @@ class DenseChangesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noChangeFailsAndNoRefusalLeavesATrace(long seed) {
-    var changes = new DenseChanges(seed);
+    play(new DenseChanges(seed), seed, seed % 4 == 0 ? FeatureLevel.GUESTS : FeatureLevel.TOP);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norOnProviderNetworks(long seed) {
+    play(DenseChanges.onProviderNetworks(seed), seed, FeatureLevel.TOP);
+  }
+
+  private static void play(DenseChanges changes, long seed, int level) {
     var random = new SplittableRandom(seed);
-    Driver all = Driver.atLevel(seed % 4 == 0 ? FeatureLevel.GUESTS : FeatureLevel.TOP);
+    Driver all = Driver.atLevel(level);
     Driver acceptedOnly = all.copy();
     int accepted = 0;
     for (int step = 0; step < STEPS; ) {

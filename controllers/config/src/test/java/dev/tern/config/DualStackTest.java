@@ -150,7 +150,8 @@ class DualStackTest {
           patch port bolt/vm {ip6: 'fd00::5'}                          | subnet web has no cidr6
           patch port acme/vm {allowed_address_pairs: [{ip: 'fd00::5'}]} | shared IPv6 addresses are not supported
           patch port bolt/vm {allowed_address_pairs: [{ip: '::/0'}]}   | subnet web has no cidr6
-          patch external_network public {pool6: null}                  | needs both cidr6 and pool6
+          patch external_network public {cidr6: null}                  | needs both cidr6 and pool6
+          patch external_network public {pool6: null}                  | would lose 2001:db8:1:1::/64
           patch external_network public {pool6: '2001:db8:2::/48'}     | would lose 2001:db8:1:1::/64
           patch external_network public {gateway_ip6: 'fd00::1'}       | nor link-local
           patch external_network public {mtu: 1200}                    | IPv6 needs at least 1280

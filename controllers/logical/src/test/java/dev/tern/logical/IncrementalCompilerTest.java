@@ -3,6 +3,7 @@ package dev.tern.logical;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.DenseChanges;
 import dev.tern.config.RandomChanges;
 import dev.tern.config.command.Group;
 import dev.tern.config.store.RuleEstimate;
@@ -77,6 +78,18 @@ class IncrementalCompilerTest {
       run.compile(source.nextGroup(4));
       assertThat(run.tables()).isEqualTo(fromScratch(source.machine()));
     }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void equalsThePlainCompilerOnProviderNetworks(int seed) {
+    var source = DenseChanges.onProviderNetworks(seed);
+    var run = new Run(1 + seed % 3, seed);
+    for (int i = 0; i < CHANGES; i++) {
+      run.apply(List.of(source.nextAsJson()));
+      assertThat(run.tables()).isEqualTo(fromScratch(run.saved.machine));
+    }
+    assertThat(run.accepted).as("groups that were accepted").isGreaterThan(CHANGES / 10);
   }
 
   @ParameterizedTest(name = "seed {0}")

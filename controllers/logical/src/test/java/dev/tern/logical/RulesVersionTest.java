@@ -30,14 +30,14 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("3d3a084549796186", Table.ENTER, Table.ADMIT),
+    ADMISSION("f2fd6ec3b81a59ae", Table.ENTER, Table.ADMIT),
 
-    DHCP("a2837369fc9fcae3", Table.LEASE, Table.DHCP, Table.MTU),
+    DHCP("fe2e94582733cb1d", Table.LEASE, Table.DHCP, Table.MTU),
 
     METADATA_AND_NAMES("6ef14b17f8abc7b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "f9fded5a9a63e9ed",
+        "de8735c1d97515b6",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -47,21 +47,21 @@ class RulesVersionTest {
         Table.CLAIM,
         Table.ADDRESSES),
 
-    ROUTING("30a31fa41330ca86", EnumSet.range(Table.ROUTER, Table.ECHO)),
+    ROUTING("3e91f4ec6607805a", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("b97ec873ff5917fc", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("58c855027ac27a34", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
-    SHARED_ADDRESSES("15c4322189c429c3", EnumSet.range(Table.SHARER, Table.HOLDER)),
+    SHARED_ADDRESSES("934a6913ac6d51f3", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
-        "b80700087c76ae19", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
+        "5ee073f64a981be9", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
     SIZES("4ee9a933bbfdeada", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
     QUESTIONS("c5bcbe94c16c6b7f", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "324ba6c0e5107fdf",
+        "40168e009a554330",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -75,15 +75,15 @@ class RulesVersionTest {
         Table.SENDER,
         Table.ORPHAN),
 
-    IPV6("b73939c72af3c442", EnumSet.range(Table.ADMIT6, Table.TARGET)),
+    IPV6("4da20ab9e01671cd", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
     BALANCERS("ea40406ed7db81d9", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("f8ea4a8b89e3d0ba"),
+    CONNECTIONS("6993f2982cff4e47"),
 
     /** Records that neither add nor remove a rule. */
-    SPANS("af03011671cca84f");
+    SPANS("19dd080069f08b87");
 
     private final String digest;
 

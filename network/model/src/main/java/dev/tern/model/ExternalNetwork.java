@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param tenants the keys of those that may use it, or null if all may
  * @param furtherRanges the other ranges on the same link. No two of all its ranges overlap
  * @param range6 null if it has no IPv6
+ * @param physicalNetwork names its uplinks
+ * @param vlan the tag of its frames there, or 0
  */
 public record ExternalNetwork(
     int key,
@@ -30,16 +32,20 @@ public record ExternalNetwork(
     List<Integer> downSwitches,
     @Nullable List<Integer> tenants,
     List<Range> furtherRanges,
-    @Nullable Range6 range6)
+    @Nullable Range6 range6,
+    String physicalNetwork,
+    int vlan)
     implements Resource {
   public static final int DEFAULT_MTU = 1500;
   private static final int TENANTS_TAG = 1;
   private static final int RANGES_TAG = 2;
   private static final int RANGE6_TAG = 3;
+  private static final int UPLINK_TAG = 4;
 
   /**
    * The link's IPv6 range with its physical router, and the range that subnets get their /64s from.
-   * Hosts on the link take both ranges to be on it.
+   * Hosts on the link take both ranges to be on it. With no such pool, that is the link's own
+   * range.
    */
   public record Range6(Cidr cidr, IpAddress gatewayIp, Cidr pool) {
     /** Whether a subnet may have this /64. */
@@ -82,6 +88,11 @@ public record ExternalNetwork(
     return ranges().stream().filter(range -> range.serves(ip)).findFirst();
   }
 
+  /** The one with just this {@code cidr}, if any. */
+  public Optional<Range> rangeWith(Cidr wanted) {
+    return ranges().stream().filter(range -> range.cidr.equals(wanted)).findFirst();
+  }
+
   public boolean isOpenTo(int tenant) {
     return tenants == null || tenants.contains(tenant);
   }
@@ -98,7 +109,7 @@ public record ExternalNetwork(
 
   /** The {@code iface-id} of its uplinks. No port's id has a slash. */
   public String label() {
-    return "uplink/" + name;
+    return "uplink/" + physicalNetwork;
   }
 
   @Override
@@ -115,6 +126,10 @@ public record ExternalNetwork(
     if (range6 != null) {
       range6.writeTo(out.writeByte(RANGE6_TAG));
     }
+    if (vlan != 0 || !physicalNetwork.equals(name)) {
+      Wire.writeString(out.writeByte(UPLINK_TAG), physicalNetwork);
+      out.writeShort(vlan);
+    }
   }
 
   @Override
@@ -124,6 +139,22 @@ public record ExternalNetwork(
           with(List.copyOf(Wire.readList(in, ByteBuf::readInt)), furtherRanges, range6);
       case RANGES_TAG -> with(tenants, List.copyOf(Wire.readList(in, Range::read)), range6);
       case RANGE6_TAG -> with(tenants, furtherRanges, Range6.read(in));
+      case UPLINK_TAG ->
+          new ExternalNetwork(
+              key,
+              name,
+              revision,
+              cidr,
+              gatewayIp,
+              pool,
+              mtu,
+              switches,
+              downSwitches,
+              tenants,
+              furtherRanges,
+              range6,
+              Wire.readString(in),
+              in.readUnsignedShort());
       default -> null;
     };
   }
@@ -142,7 +173,9 @@ public record ExternalNetwork(
         downSwitches,
         users,
         further,
-        six);
+        six,
+        physicalNetwork,
+        vlan);
   }
 
   static ExternalNetwork read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -158,6 +191,8 @@ public record ExternalNetwork(
         List.copyOf(Wire.readList(in, ByteBuf::readInt)),
         null,
         List.of(),
-        null);
+        null,
+        name,
+        0);
   }
 }

@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
  * One Ethernet segment. Networks and routers share one space of keys, which fit a 24-bit VNI.
  *
  * @param mtu 0 if it was saved before networks had one
+ * @param segment set for a provider network, whose guests are on that physical segment
  */
-public record Network(int tenant, int key, String name, long revision, int mtu)
+public record Network(
+    int tenant, int key, String name, long revision, int mtu, @Nullable PhysicalSegment segment)
     implements Resource {
   /** What an underlay of 1,500 bytes leaves after Geneve. */
   public static final int DEFAULT_MTU = 1450;
@@ -17,9 +19,10 @@ public record Network(int tenant, int key, String name, long revision, int mtu)
   public static final int LEAST_MTU6 = 1280;
 
   private static final int MTU_TAG = 1;
+  private static final int SEGMENT_TAG = 2;
 
   public Network(int tenant, int key, String name, long revision) {
-    this(tenant, key, name, revision, 0);
+    this(tenant, key, name, revision, 0, null);
   }
 
   public int mtuOrDefault() {
@@ -36,6 +39,9 @@ public record Network(int tenant, int key, String name, long revision, int mtu)
     if (mtu != 0) {
       out.writeByte(MTU_TAG).writeShort(mtu);
     }
+    if (segment != null) {
+      segment.writeTo(out.writeByte(SEGMENT_TAG));
+    }
   }
 
   static Network read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -44,6 +50,10 @@ public record Network(int tenant, int key, String name, long revision, int mtu)
 
   @Override
   public @Nullable Network withAddition(int tag, ByteBuf in) {
-    return tag == MTU_TAG ? new Network(tenant, key, name, revision, in.readUnsignedShort()) : null;
+    return switch (tag) {
+      case MTU_TAG -> new Network(tenant, key, name, revision, in.readUnsignedShort(), segment);
+      case SEGMENT_TAG -> new Network(tenant, key, name, revision, mtu, PhysicalSegment.read(in));
+      default -> null;
+    };
   }
 }

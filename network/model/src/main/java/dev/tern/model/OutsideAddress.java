@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param at the gateway switch, and a zone there that serves only this use of the address. Null if
  *     the address leads nowhere, or the network has no switch
  * @param firstRange the network's own, if {@code cidr} is one of its further ranges
+ * @param vlan 0 if its frames have no tag
  */
 public record OutsideAddress(
     int network,
@@ -21,27 +22,33 @@ public record OutsideAddress(
     int mtu,
     int ip,
     Port.@Nullable Binding at,
-    @Nullable Cidr firstRange) {
+    @Nullable Cidr firstRange,
+    int vlan) {
   private static final int PLACED = 1;
   private static final int FURTHER = 2;
+  private static final int TAGGED = 4;
 
   public List<Port.Binding> bindings() {
     return at == null ? List.of() : List.of(at);
   }
 
   public OutsideAddress withIp(int other) {
-    return new OutsideAddress(network, label, cidr, gatewayIp, mtu, other, at, firstRange);
+    return new OutsideAddress(network, label, cidr, gatewayIp, mtu, other, at, firstRange, vlan);
   }
 
   void writeTo(ByteBuf out) {
     Wire.writeString(out.writeInt(network), label);
     cidr.writeTo(out).writeInt(gatewayIp).writeShort(mtu).writeInt(ip);
-    out.writeByte((at == null ? 0 : PLACED) | (firstRange == null ? 0 : FURTHER));
+    out.writeByte(
+        (at == null ? 0 : PLACED) | (firstRange == null ? 0 : FURTHER) | (vlan == 0 ? 0 : TAGGED));
     if (at != null) {
       at.writeTo(out);
     }
     if (firstRange != null) {
       firstRange.writeTo(out);
+    }
+    if (vlan != 0) {
+      out.writeShort(vlan);
     }
   }
 
@@ -61,13 +68,17 @@ public record OutsideAddress(
         mtu,
         ip,
         (flags & PLACED) == 0 ? null : Port.Binding.read(in),
-        (flags & FURTHER) == 0 ? null : Cidr.read(in));
+        (flags & FURTHER) == 0 ? null : Cidr.read(in),
+        (flags & TAGGED) == 0 ? 0 : in.readUnsignedShort());
   }
 
-  /** The outside address of a router or a floating IP. */
+  /** The outside address of a router, a floating IP, or a subnet's router on a physical segment. */
   public static @Nullable OutsideAddress of(@Nullable Resource resource) {
-    return resource instanceof FloatingIp floating
-        ? floating.outsideAddress()
-        : resource instanceof Router router ? router.outsideAddress() : null;
+    return switch (resource) {
+      case FloatingIp floating -> floating.outsideAddress();
+      case Router router -> router.outsideAddress();
+      case Subnet subnet -> subnet.routerOnSegment();
+      case null, default -> null;
+    };
   }
 }

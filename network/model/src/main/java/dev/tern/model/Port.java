@@ -37,6 +37,9 @@ public record Port(
     List<Binding> sources,
     Options options)
     implements Resource {
+  /** The first two bytes of the MACs that Tern gives out, which are locally administered. */
+  public static final long ALLOCATED_MACS = 0x0674_0000_0000L;
+
   private static final int IFACE_ID_TAG = 2;
   private static final int SEAT_TAG = 3;
   private static final int PAIRS_TAG = 4;
@@ -50,6 +53,7 @@ public record Port(
   private static final int TENURE_TAG = 16;
   private static final int NETWORK_NAMES_TAG = 17;
   private static final int HOLDER_TAG = 18;
+  private static final int SEGMENT_TAG = 19;
 
   /**
    * A rule's priority orders tenures, and so only those of one round. Stored logs depend on this.
@@ -69,8 +73,14 @@ public record Port(
    * @param holder the number that it got with its tenure, or 0 below feature level 9
    */
   public record Options(
-      Instance instance, RateLimits limits, @Nullable IpAddress ip6, int tenure, int holder) {
-    public static final Options NONE = new Options(Instance.NONE, RateLimits.NONE, null, 0, 0);
+      Instance instance,
+      RateLimits limits,
+      @Nullable IpAddress ip6,
+      int tenure,
+      int holder,
+      @Nullable PhysicalSegment segment) {
+    public static final Options NONE =
+        new Options(Instance.NONE, RateLimits.NONE, null, 0, 0, null);
   }
 
   public Port(
@@ -229,19 +239,25 @@ public record Port(
                 limits(),
                 ip6(),
                 tenure(),
-                holder()));
+                holder(),
+                segment()));
+  }
+
+  /** Null unless it is on a provider network. */
+  public @Nullable PhysicalSegment segment() {
+    return options.segment;
   }
 
   public Port withTenure(int tenure) {
     return tenure == tenure()
         ? this
-        : with(new Options(instance(), limits(), ip6(), tenure, holder()));
+        : with(new Options(instance(), limits(), ip6(), tenure, holder(), segment()));
   }
 
   public Port withHolder(int holder) {
     return holder == holder()
         ? this
-        : with(new Options(instance(), limits(), ip6(), tenure(), holder));
+        : with(new Options(instance(), limits(), ip6(), tenure(), holder, segment()));
   }
 
   public int holder() {
@@ -373,6 +389,9 @@ public record Port(
     if (holder() != 0) {
       out.writeByte(HOLDER_TAG).writeShort(holder());
     }
+    if (options.segment != null) {
+      options.segment.writeTo(out.writeByte(SEGMENT_TAG));
+    }
   }
 
   static Port read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -411,9 +430,9 @@ public record Port(
               migratingTo,
               Stream.concat(sources.stream(), Wire.readList(in, Binding::read).stream()).toList());
       case INSTANCE_TAG ->
-          with(new Options(Instance.read(in), limits(), ip6(), tenure(), holder()));
+          with(new Options(Instance.read(in), limits(), ip6(), tenure(), holder(), segment()));
       case LIMITS_TAG ->
-          with(new Options(instance(), RateLimits.read(in), ip6(), tenure(), holder()));
+          with(new Options(instance(), RateLimits.read(in), ip6(), tenure(), holder(), segment()));
       case IP6_TAG ->
           with(
               new Options(
@@ -421,12 +440,24 @@ public record Port(
                   limits(),
                   IpAddress.read(IpAddress.Family.IPV6, in),
                   tenure(),
-                  holder()));
+                  holder(),
+                  segment()));
       case FORERUNNERS_TAG -> withForerunners(in.readInt());
       case TENURE_TAG -> withTenure(in.readInt());
       case HOLDER_TAG -> withHolder(in.readUnsignedShort());
+      case SEGMENT_TAG ->
+          with(
+              new Options(
+                  instance(), limits(), ip6(), tenure(), holder(), PhysicalSegment.read(in)));
       case NETWORK_NAMES_TAG ->
-          with(new Options(instance().withNetworkNamesOnly(), limits(), ip6(), tenure(), holder()));
+          with(
+              new Options(
+                  instance().withNetworkNamesOnly(),
+                  limits(),
+                  ip6(),
+                  tenure(),
+                  holder(),
+                  segment()));
       default -> null;
     };
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param dhcp null if it was saved before subnets had that
  * @param cidr6 a /64 that no other subnet of its network or router has, or null
  * @param outside set while that prefix is routed on the external network of its router
+ * @param provider set if its network is on a physical segment
  */
 public record Subnet(
     int tenant,
@@ -26,12 +27,14 @@ public record Subnet(
     @Nullable Dhcp dhcp,
     Services services,
     @Nullable Cidr cidr6,
-    @Nullable Outside outside)
+    @Nullable Outside outside,
+    @Nullable Provider provider)
     implements Resource {
   private static final int DHCP_TAG = 1;
   private static final int SERVICES_TAG = 2;
   private static final int CIDR6_TAG = 3;
   private static final int OUTSIDE_TAG = 4;
+  private static final int PROVIDER_TAG = 5;
 
   /** The low half of its gateway's IPv6 addresses. */
   public static final long GATEWAY_ID = 1;
@@ -43,6 +46,13 @@ public record Subnet(
 
   /** Repeats its router's outside address, and what that external network has of IPv6. */
   public record Outside(OutsideAddress outsideAddress, ExternalNetwork.Range6 range) {}
+
+  /**
+   * Its place on a physical segment.
+   *
+   * @param router where its router meets the physical machines, if it has one
+   */
+  public record Provider(@Nullable OutsideAddress router) {}
 
   /** Whether guests are answered, and what they are told besides their address and gateway. */
   public record Dhcp(boolean on, List<Integer> dnsServers, List<Router.Route> hostRoutes) {
@@ -95,7 +105,19 @@ public record Subnet(
         null,
         Services.NONE,
         null,
+        null,
         null);
+  }
+
+  /** The address that its router has on the physical segment, if it has both. */
+  public @Nullable OutsideAddress routerOnSegment() {
+    return provider == null ? null : provider.router;
+  }
+
+  @Override
+  public List<Port.Binding> bindings() {
+    OutsideAddress address = routerOnSegment();
+    return address == null ? List.of() : address.bindings();
   }
 
   public Dhcp dhcpOrDefault() {
@@ -136,6 +158,12 @@ public record Subnet(
       outside.outsideAddress.writeTo(out.writeByte(OUTSIDE_TAG));
       outside.range.writeTo(out);
     }
+    if (provider != null) {
+      out.writeByte(PROVIDER_TAG).writeBoolean(provider.router != null);
+      if (provider.router != null) {
+        provider.router.writeTo(out);
+      }
+    }
   }
 
   static Subnet read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -155,9 +183,14 @@ public record Subnet(
               services);
       case SERVICES_TAG ->
           with(dhcp, new Services(in.readBoolean(), Wire.readString(in), in.readInt()));
-      case CIDR6_TAG -> withIpv6(Cidr.read(in), outside);
+      case CIDR6_TAG -> with(Cidr.read(in), outside, provider);
       case OUTSIDE_TAG ->
-          withIpv6(cidr6, new Outside(OutsideAddress.read(in), ExternalNetwork.Range6.read(in)));
+          with(
+              cidr6,
+              new Outside(OutsideAddress.read(in), ExternalNetwork.Range6.read(in)),
+              provider);
+      case PROVIDER_TAG ->
+          with(cidr6, outside, new Provider(in.readBoolean() ? OutsideAddress.read(in) : null));
       default -> null;
     };
   }
@@ -165,11 +198,12 @@ public record Subnet(
   private Subnet with(@Nullable Dhcp leases, Services served) {
     return new Subnet(
         tenant, key, name, revision, network, cidr, gatewayIp, router, leases, served, cidr6,
-        outside);
+        outside, provider);
   }
 
-  private Subnet withIpv6(@Nullable Cidr prefix, @Nullable Outside way) {
+  private Subnet with(@Nullable Cidr prefix, @Nullable Outside way, @Nullable Provider on) {
     return new Subnet(
-        tenant, key, name, revision, network, cidr, gatewayIp, router, dhcp, services, prefix, way);
+        tenant, key, name, revision, network, cidr, gatewayIp, router, dhcp, services, prefix, way,
+        on);
   }
 }

@@ -12,6 +12,10 @@ public sealed interface Action {
   DecTtl DEC_TTL = new DecTtl();
   CtClear CT_CLEAR = new CtClear();
 
+  PushVlan PUSH_VLAN = new PushVlan();
+
+  PopVlan POP_VLAN = new PopVlan();
+
   static Output output(int port) {
     return new Output(port);
   }
@@ -122,6 +126,12 @@ public sealed interface Action {
   }
 
   record DecTtl() implements Action {}
+
+  /** Adds an 802.1Q tag, for VLAN 0. */
+  record PushVlan() implements Action {}
+
+  /** Only in a rule that matches a tag. */
+  record PopVlan() implements Action {}
 
   /**
    * Connection tracking.

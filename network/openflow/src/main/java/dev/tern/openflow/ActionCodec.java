@@ -16,8 +16,11 @@ import java.util.List;
  */
 final class ActionCodec {
   static final int NICIRA = 0x2320;
+  private static final int ETH_TYPE_VLAN = 0x8100;
 
   static final int OUTPUT = 0;
+  private static final int PUSH_VLAN = 17;
+  private static final int POP_VLAN = 18;
   static final int DEC_TTL = 24;
   static final int SET_FIELD = 25;
   static final int COPY_FIELD = 28;
@@ -120,6 +123,8 @@ final class ActionCodec {
       }
       case Action.Note note -> extension(out, NOTE).writeBytes(note.bytes());
       case Action.DecTtl _ -> begin(out, DEC_TTL);
+      case Action.PushVlan _ -> begin(out, PUSH_VLAN).writeShort(ETH_TYPE_VLAN);
+      case Action.PopVlan _ -> begin(out, POP_VLAN);
       case Action.CtClear _ -> extension(out, CT_CLEAR);
       case Action.Clone(List<Action> actions) -> write(extension(out, CLONE).writeZero(6), actions);
       case Action.GotoTable _ -> throw new IllegalStateException("goto_table is an instruction");
@@ -174,6 +179,11 @@ final class ActionCodec {
     return switch (type) {
       case OUTPUT -> new Action.Output(in.readInt());
       case DEC_TTL -> Action.DEC_TTL;
+      case PUSH_VLAN -> {
+        unless(in.readUnsignedShort() == ETH_TYPE_VLAN, "a tag is not of 802.1Q");
+        yield Action.PUSH_VLAN;
+      }
+      case POP_VLAN -> Action.POP_VLAN;
       case SET_FIELD -> new Action.SetField(Oxm.read(in));
       case COPY_FIELD -> {
         int bits = in.readUnsignedShort();

@@ -84,6 +84,8 @@ final class RuleText {
       case Action.Note note ->
           HexFormat.ofDelimiter(".").formatHex(out.append("note:"), note.bytes());
       case Action.DecTtl _ -> out.append("dec_ttl");
+      case Action.PushVlan _ -> out.append("push_vlan:0x8100");
+      case Action.PopVlan _ -> out.append("pop_vlan");
       case Action.CtClear _ -> out.append("ct_clear");
       case Action.Clone(List<Action> actions) -> actions(out.append("clone("), actions).append(')');
     };

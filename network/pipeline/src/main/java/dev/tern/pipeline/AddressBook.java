@@ -28,6 +28,17 @@ final class AddressBook {
   /** Odd, so that all 16 bits go round, and far from the keys of the ports that are made next. */
   static final int STRIDE = 0x9e37;
 
+  /** Turns an ARP request into its reply, once the address has been looked up. */
+  static final List<Action> INTO_REPLY =
+      List.of(
+          move(MatchField.ETH_SRC, MatchField.ETH_DST),
+          Register.MAC.copyTo(MatchField.ETH_SRC),
+          set(MatchField.ARP_OP, Packets.ARP_REPLY),
+          move(MatchField.ARP_SHA, MatchField.ARP_THA),
+          move(MatchField.ARP_SPA, MatchField.ARP_TPA),
+          Register.MAC.copyTo(MatchField.ARP_SHA),
+          Register.ADDRESS.copyTo(MatchField.ARP_SPA));
+
   private AddressBook() {}
 
   static List<Rule> base() {
@@ -48,16 +59,7 @@ final class AddressBook {
         Table.ADDRESSES.rule(1, Register.NETWORK.is(0), Register.IDENTITY.set(Packets.EXIT_MAC)),
         Table.ARP_REPLY.rule(2, Register.DIFFERENT.is(1)),
         Table.ARP_REPLY.rule(1, Register.MAC.is(0)),
-        Table.ARP_REPLY.rule(
-            Packets.ARP,
-            move(MatchField.ETH_SRC, MatchField.ETH_DST),
-            Register.MAC.copyTo(MatchField.ETH_SRC),
-            set(MatchField.ARP_OP, Packets.ARP_REPLY),
-            move(MatchField.ARP_SHA, MatchField.ARP_THA),
-            move(MatchField.ARP_SPA, MatchField.ARP_TPA),
-            Register.MAC.copyTo(MatchField.ARP_SHA),
-            Register.ADDRESS.copyTo(MatchField.ARP_SPA),
-            Action.IN_PORT));
+        Table.ARP_REPLY.rule(0, Packets.ARP, INTO_REPLY, Action.IN_PORT));
   }
 
   static Rule port(Port port, int network) {

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * since the switch caches a verdict for each value of a field that it reads.
  */
 final class Dhcp {
-  private static final Match REQUEST =
+  static final Match REQUEST =
       Packets.IP
           .with(MatchField.IP_PROTO, Packets.UDP)
           .with(MatchField.UDP_DST, Packets.DHCP_SERVER);
@@ -73,7 +73,7 @@ final class Dhcp {
             port.ip(),
             subnet.cidr().prefix(),
             subnet.gatewayIp(),
-            subnet.routed(),
+            subnet.routed() || port.segment() != null,
             dnsServers,
             routes,
             port.instance().hostname(),

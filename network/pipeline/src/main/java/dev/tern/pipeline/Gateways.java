@@ -88,13 +88,19 @@ record Gateways(
             set(type, reply),
             Table.ECHO.call()),
         Table.ECHO.rule(
+            0,
             ip.and(Register.ALLOWED.is(1)),
-            move(MatchField.ETH_SRC, MatchField.ETH_DST),
-            set(MatchField.ETH_SRC, Packets.GATEWAY_MAC),
-            new Action.Push(destination.all()),
-            move(source, destination),
-            new Action.Pop(source.all()),
-            set(MatchField.NW_TTL, REPLY_TTL),
+            turnRound(Packets.GATEWAY_MAC, source, destination),
             Action.IN_PORT));
+  }
+
+  static List<Action> turnRound(long routersMac, MatchField source, MatchField destination) {
+    return List.of(
+        move(MatchField.ETH_SRC, MatchField.ETH_DST),
+        set(MatchField.ETH_SRC, routersMac),
+        new Action.Push(destination.all()),
+        move(source, destination),
+        new Action.Pop(source.all()),
+        set(MatchField.NW_TTL, REPLY_TTL));
   }
 }

@@ -5,6 +5,7 @@ import dev.tern.model.Cidr;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
+import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -29,7 +30,7 @@ final class LinkMessages {
   static final int PRIORITY = AntiSpoofing.PRIORITY + 2;
 
   static final Match NEIGHBOUR_SOLICITATION = message(Packets.NEIGHBOUR_SOLICITATION);
-  static final Match NEIGHBOUR_ADVERTISEMENT = message(136);
+  static final Match NEIGHBOUR_ADVERTISEMENT = message(Packets.NEIGHBOUR_ADVERTISEMENT);
   private static final Match ROUTER_SOLICITATION = message(133);
   private static final Match DHCP_REQUEST =
       Packets.exactly(Packets.IP6, MatchField.IPV6_DST, IpAddress.v6(0xff02L << 48, 0x1_0002))
@@ -50,7 +51,7 @@ final class LinkMessages {
   static List<Rule> base() {
     return List.of(
         entrance(ROUTER_SOLICITATION),
-        entrance(NEIGHBOUR_SOLICITATION),
+        entrance(NEIGHBOUR_SOLICITATION, Table.SEGMENT_LINK.call()),
         entrance(DHCP_REQUEST),
         Table.LINK.rule(PORT_PRIORITY + 1, Register.HUSHED.is(1)),
         Table.TARGET.rule(
@@ -58,19 +59,25 @@ final class LinkMessages {
             NEIGHBOUR_SOLICITATION,
             Aliases.onNetwork(MatchField.ND_TARGET),
             Table.ADDRESSES.call()),
-        Table.TARGET.rule(
-            1,
-            Packets.exactly(
-                NEIGHBOUR_SOLICITATION,
-                MatchField.ND_TARGET,
-                Cidr.LINK_LOCAL.host(Subnet.GATEWAY_ID)),
-            Register.IDENTITY.set(Packets.GATEWAY_MAC)));
+        ownRouter(1, Match.ANY));
   }
 
-  private static Rule entrance(Match match) {
+  /** Answers for the link-local address of Tern's routers. */
+  static Rule ownRouter(int priority, Match asker) {
+    return Table.TARGET.rule(
+        priority,
+        Packets.exactly(
+            NEIGHBOUR_SOLICITATION.and(asker),
+            MatchField.ND_TARGET,
+            Cidr.LINK_LOCAL.host(Subnet.GATEWAY_ID)),
+        Register.IDENTITY.set(Packets.GATEWAY_MAC));
+  }
+
+  private static Rule entrance(Match match, Action... first) {
     return Table.ADMIT6.rule(
         PRIORITY,
         match,
+        List.of(first),
         Register.ZONE.copyFrom(MatchField.IN_PORT.slice(0, Short.SIZE)),
         Register.QUESTION.set(Question.SOLICITED.code()),
         Table.QUIET.call(),
@@ -82,9 +89,20 @@ final class LinkMessages {
       Port port, IpAddress ip, Port.Binding binding, SubnetRecipe.Segment subnet) {
     List<AddressPair> pairs =
         port.pairs().stream().filter(pair -> pair.range().first().isV6()).toList();
+    IpAddress router =
+        port.segment() == null || subnet.routed() ? null : port.segment().linkLocalRouter();
     var lease =
         new Lease6(
-            new Bits(ip.high(), ip.low()), subnet.dhcp().on(), subnet.routed(), pairs.isEmpty());
+            new Bits(ip.high(), ip.low()),
+            subnet.dhcp().on(),
+            subnet.routed() || router != null,
+            pairs.isEmpty(),
+            router == null ? null : new Bits(router.high(), router.low()));
+    Action network = Register.NETWORK.set(subnet.network());
+    List<Action> first =
+        port.segment() == null
+            ? List.of(network)
+            : List.of(network, Register.SEAT.set(binding.seat()));
     return Stream.concat(Stream.of(port.mac()), pairs.stream().map(AddressPair::mac))
         .filter(mac -> mac != 0)
         .distinct()
@@ -93,7 +111,7 @@ final class LinkMessages {
                 Table.LINK.rule(
                     PORT_PRIORITY,
                     AntiSpoofing.from(port, binding, mac),
-                    Register.NETWORK.set(subnet.network()),
+                    first,
                     Table.MTU.call(),
                     Table.TARGET.call(),
                     Asking.handOver(lease.encode())))

@@ -35,7 +35,6 @@ import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
-import dev.tern.universal.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -69,7 +68,7 @@ final class PublicPrefixes {
     Action find = Table.PREFIXES.call();
     List<Rule> ways =
         List.of(
-            Table.ADMIT6.rule(0, IP6, hop(IPV6_DST), find),
+            Table.ADMIT6.rule(0, IP6, hop(IPV6_DST), Table.FROM_SEGMENT.call(), find),
             Table.ADMIT.rule(
                 1,
                 NOTICE,
@@ -271,8 +270,8 @@ final class PublicPrefixes {
     OutsideAddress outsideAddress = requireNonNull(subnet.outside()).outsideAddress();
     ExternalNetwork.Range6 range = subnet.outside().range();
     Port.Binding at = requireNonNull(outsideAddress.at());
-    long mark = Seat.mark(outsideAddress.label());
-    long mac = WayOut.OUTSIDE_MACS | Packets.unsigned(outsideAddress.ip());
+    long mark = WayOut.mark(outsideAddress);
+    long mac = WayOut.mac(outsideAddress);
     Match leaving = Packets.within(OUT.and(WayOut.zone(at)), IPV6_SRC, prefix);
     return List.of(
         Table.PREFIXES.rule(

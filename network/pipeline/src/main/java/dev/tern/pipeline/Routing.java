@@ -101,7 +101,9 @@ final class Routing {
             Register.ADDRESS.copyFrom(MatchField.IP_DST),
             Table.HOP.call()),
         Table.NEXT_HOP.rule(
+            0,
             within(router, Register.ADDRESS.slice().field(), cidr),
+            ProviderRouter.unlessAPort(subnet),
             Register.NETWORK.set(subnet.network()),
             Table.REWRITE.call()),
         AddressBook.gateway(subnet),

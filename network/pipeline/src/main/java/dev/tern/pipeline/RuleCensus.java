@@ -55,6 +55,7 @@ public final class RuleCensus {
             null,
             new Subnet.Services(true, "", 0),
             null,
+            null,
             null);
     List<Recipe.Fact> facts = Facts.among(List.of(serving)).readBy(port);
     int onePort = compile(Protocol.TCP, 1, 1);

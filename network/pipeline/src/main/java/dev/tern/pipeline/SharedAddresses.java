@@ -34,7 +34,7 @@ final class SharedAddresses {
   private static final Match VRRP =
       Packets.IP.with(MatchField.IP_PROTO, 112).with(MatchField.IP_DST, 0xe000_0012L);
 
-  private static final Match PROBES_ANSWER =
+  static final Match PROBES_ANSWER =
       Packets.ARP.with(MatchField.ARP_OP, Packets.ARP_REPLY).with(MatchField.ARP_TPA, 0);
 
   private SharedAddresses() {}
@@ -127,21 +127,26 @@ final class SharedAddresses {
     List<Rule> rules = new ArrayList<>();
     List<Action> advertise = new ArrayList<>();
     for (AddressPair pair : shared) {
-      long ip = Packets.unsigned(pair.range().base());
       Action address = Action.set(ETH_DST, mac(pair));
-      rules.add(
-          Table.ARP.rule(
-              1,
-              own.and(Packets.ARP).with(MatchField.ARP_SPA, ip).with(MatchField.ARP_TPA, ip),
-              Action.set(MatchField.ETH_SRC, port.mac()),
-              address,
-              Table.LOCATE.call()));
+      rules.add(Table.ARP.rule(1, own.and(announcement(pair)), tellSharers(port, pair)));
       advertise.add(new Action.Clone(List.of(address, Table.FILTER.call())));
     }
     if (!advertise.isEmpty()) {
       rules.add(new Rule(Table.FORWARD.id(), 4, own.and(VRRP).with(ETH_DST, VRRP_MAC), advertise));
     }
     return rules;
+  }
+
+  static Match announcement(AddressPair pair) {
+    long ip = Packets.unsigned(pair.range().base());
+    return Packets.ARP.with(MatchField.ARP_SPA, ip).with(MatchField.ARP_TPA, ip);
+  }
+
+  static List<Action> tellSharers(Port port, AddressPair pair) {
+    return List.of(
+        Action.set(MatchField.ETH_SRC, port.mac()),
+        Action.set(ETH_DST, mac(pair)),
+        Table.LOCATE.call());
   }
 
   private static long mac(AddressPair pair) {

@@ -40,24 +40,40 @@ record SubnetRecipe(Subnet subnet) implements Recipe {
     if (subnet.routesGlobal6()) {
       rules.add(PublicPrefixes.inside(subnet));
     }
-    return Pipeline.shared(subnet.tenant(), rules.stream());
+    if (subnet.provider() == null) {
+      return Pipeline.shared(subnet.tenant(), rules.stream());
+    }
+    rules.addAll(Segments.sources(subnet));
+    var all = new ArrayList<>(Pipeline.shared(subnet.tenant(), rules.stream()));
+    subnet.bindings().forEach(at -> all.addAll(new ProviderRouter(subnet, at).span()));
+    return all;
   }
 
-  /** Its router's gateway, while its prefix is routed outside. */
+  /** Its router's gateway, while its prefix is routed outside or it is on a physical segment. */
   @Override
   public List<Site> sites() {
-    Port.Binding at = subnet.outside() == null ? null : subnet.outside().outsideAddress().at();
-    return at == null ? List.of() : List.of(new Site(at.switchKey(), List.of(), false));
+    List<Port.Binding> gateways =
+        subnet.outside() == null ? subnet.bindings() : subnet.outside().outsideAddress().bindings();
+    return gateways.isEmpty()
+        ? List.of()
+        : List.of(new Site(gateways.getFirst().switchKey(), List.of(), false));
   }
 
   @Override
   public List<UniversalRule> localRules(Site site, List<Fact> facts) {
-    return Pipeline.local(subnet.tenant(), site, PublicPrefixes.subnet(subnet));
+    return Pipeline.local(
+        subnet.tenant(),
+        site,
+        subnet.outside() == null
+            ? new ProviderRouter(subnet, subnet.bindings().getFirst()).local()
+            : PublicPrefixes.subnet(subnet));
   }
 
   @Override
   public int mostLocal() {
-    return subnet.outside() == null ? 0 : PublicPrefixes.MOST_LOCAL;
+    return subnet.outside() == null
+        ? ProviderRouter.MOST_LOCAL * subnet.bindings().size()
+        : PublicPrefixes.MOST_LOCAL;
   }
 
   @Override
@@ -65,6 +81,7 @@ record SubnetRecipe(Subnet subnet) implements Recipe {
     return RuleCensus.COUNTS.subnet()
         + (subnet.services().any() ? GuestServices.MOST_SHARED : 0)
         + (subnet.cidr6() == null ? 0 : Routing.MOST_SHARED6)
-        + (subnet.routesGlobal6() ? 1 : 0);
+        + (subnet.routesGlobal6() ? 1 : 0)
+        + (subnet.provider() == null ? 0 : Segments.MOST_SHARED);
   }
 }

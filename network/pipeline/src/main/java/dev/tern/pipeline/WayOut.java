@@ -26,11 +26,12 @@ import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.Twins;
 import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
-import dev.tern.universal.Seat;
 import dev.tern.universal.UniversalRule;
+import dev.tern.universal.Vlans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Source NAT and floating IPs, on the tenant's gateway switch. Ports filter these packets like any
@@ -57,10 +58,23 @@ final class WayOut {
             List.of(
                 Table.ADMIT.rule(IP, destination, Table.OUTSIDE.call()),
                 Table.ADMIT.rule(
-                    Packets.ARP, ADDRESS.copyFrom(MatchField.ARP_TPA), Table.OUTSIDE.call()),
+                    Packets.ARP,
+                    Table.SEGMENT_LINK.call(),
+                    ADDRESS.copyFrom(MatchField.ARP_TPA),
+                    Table.OUTSIDE.call()),
+                // The reply goes by the mark that the request came with, which gives it the tag of
+                // its VLAN.
                 Table.ENTRANCE.rule(
+                    0,
                     Packets.ARP.with(MatchField.ARP_OP, Packets.ARP_REQUEST),
-                    Table.ARP_REPLY.call()),
+                    Stream.of(
+                            AddressBook.INTO_REPLY,
+                            List.of(Table.FROM_INTERFACE.call()),
+                            Tracking.FROM_NO_PORT)
+                        .flatMap(List::stream)
+                        .toList(),
+                    Table.SEGMENT_LINK.call(),
+                    Table.TO_INTERFACE.call()),
                 Table.ENTRANCE.rule(
                     Packets.ARP.with(MatchField.ARP_OP, Packets.ARP_REPLY),
                     Asking.ask(Question.NEIGHBOUR_FOUND)),
@@ -162,7 +176,7 @@ final class WayOut {
                 ROUTER.set(router.key()),
                 Register.choose(router, at),
                 Register.beginTranslating(/* leaving= */ true),
-                Register.LABEL_MARK.set(Seat.mark(outsideAddress.label())),
+                Register.LABEL_MARK.set(mark(outsideAddress)),
                 Register.TALLIES.set(0),
                 Table.FLOATING.call(),
                 Table.PORTLESS.call())));
@@ -174,7 +188,7 @@ final class WayOut {
     List<Rule> rules = address(router, outsideAddress, at, router.key());
     rules.add(
         Table.ENTRANCE.rule(
-            own.and(Register.LABEL_MARK.is(Seat.mark(outsideAddress.label()))),
+            own.and(Register.LABEL_MARK.is(mark(outsideAddress))),
             Register.beginTranslating(/* leaving= */ false),
             Register.QUESTION.set(0),
             Register.TALLIES.set(0),
@@ -195,7 +209,7 @@ final class WayOut {
     List<Rule> rules = address(floating, outsideAddress, at, subnet.router());
     rules.add(
         Table.FLOATING.rule(
-            IP.and(Register.LABEL_MARK.is(Seat.mark(outsideAddress.label())))
+            IP.and(Register.LABEL_MARK.is(mark(outsideAddress)))
                 .with(Packets.SOURCE_NETWORK, subnet.network())
                 .with(MatchField.IP_SRC, unsigned(ip)),
             Register.choose(floating, at),
@@ -205,40 +219,54 @@ final class WayOut {
   }
 
   /**
-   * What a gateway has for any outside address. The zone is the priority of the address's rule, so
-   * an address that passes to another tenant never has two rules with one key.
+   * By this rule the gateway and its agent answer for an address. The zone is its priority, so an
+   * address that passes to another tenant never has two rules with one key.
    */
+  static Rule presence(Resource owner, OutsideAddress outsideAddress, Port.Binding at, int router) {
+    return Table.OUTSIDE
+        .rule(
+            at.zone(),
+            Register.LABEL_MARK
+                .is(mark(outsideAddress))
+                .and(ADDRESS.is(unsigned(outsideAddress.ip()))),
+            Register.choose(owner, at),
+            ROUTER.set(router),
+            Register.IDENTITY.set(mac(outsideAddress)),
+            Table.FLAGS.call(),
+            Table.ENTRANCE.call())
+        .withCookie(unsigned(outsideAddress.gatewayIp()));
+  }
+
+  static Rule delivery(OutsideAddress outsideAddress, Port.Binding at) {
+    return Table.DELIVER.rule(0, zone(at), Segments.send(mark(outsideAddress)));
+  }
+
+  static long mac(OutsideAddress outsideAddress) {
+    return OUTSIDE_MACS | unsigned(outsideAddress.ip());
+  }
+
+  /** What a gateway has for any address that it translates. */
   private static List<Rule> address(
       Resource owner, OutsideAddress outsideAddress, Port.Binding at, int router) {
-    long mark = Seat.mark(outsideAddress.label());
+    long mark = mark(outsideAddress);
     long ip = unsigned(outsideAddress.ip());
     List<Action> leave = new ArrayList<>();
     leave.add(ADDRESS.set(unsigned(outsideAddress.gatewayIp())));
     leave.add(Table.ON_LINK.call());
-    leave.add(Action.set(MatchField.ETH_SRC, OUTSIDE_MACS | ip));
+    leave.add(Action.set(MatchField.ETH_SRC, mac(outsideAddress)));
     leave.add(Register.LABEL_MARK.set(mark));
     leave.addAll(Sizes.measure(outsideAddress.mtu()));
     var rules =
         new ArrayList<>(
             List.of(
-                Table.OUTSIDE
-                    .rule(
-                        at.zone(),
-                        Register.LABEL_MARK.is(mark).and(ADDRESS.is(ip)),
-                        Register.choose(owner, at),
-                        ROUTER.set(router),
-                        Register.IDENTITY.set(OUTSIDE_MACS | ip),
-                        Table.FLAGS.call(),
-                        Table.ENTRANCE.call())
-                    .withCookie(unsigned(outsideAddress.gatewayIp())),
+                presence(owner, outsideAddress, at, router),
                 Translations.outward(zone(at), outsideAddress.ip()),
                 new Rule(
                     Table.TRANSLATED.id(),
                     0,
                     IP.and(zone(at)).and(LEAVING.is(1)).with(MatchField.IP_SRC, ip),
                     leave),
-                Table.DELIVER.rule(
-                    zone(at), Register.LABEL_MARK.set(mark), Table.TO_INTERFACE.call())));
+                delivery(outsideAddress, at)));
     if (outsideAddress.firstRange() != null) {
       rules.add(onLink(at.zone(), router, outsideAddress.cidr()));
     }
@@ -251,6 +279,10 @@ final class WayOut {
         priority,
         Packets.within(IP.and(ROUTER.is(router)), MatchField.IP_DST, range),
         ADDRESS.copyFrom(MatchField.IP_DST));
+  }
+
+  static long mark(OutsideAddress outsideAddress) {
+    return Vlans.mark(outsideAddress.label(), outsideAddress.vlan());
   }
 
   static Match zone(Port.Binding at) {

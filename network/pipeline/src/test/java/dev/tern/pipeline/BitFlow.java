@@ -82,6 +82,12 @@ final class BitFlow {
   private Set<Held> run(Table table, List<Action> actions, Held start) {
     Set<Held> now = Set.of(start);
     for (int at = 0; at < actions.size(); at++) {
+      int past = Math.min(at + Segments.AFRESH.size(), actions.size());
+      if (actions.subList(at, past).equals(Segments.AFRESH)) {
+        now = Set.of(Held.NOTHING); // It is as at the start of table 0.
+        at = past - 1;
+        continue;
+      }
       Action action = actions.get(at);
       int end = endOfKeeping(actions, at);
       if (end > at) {

@@ -82,8 +82,24 @@ public final class EveryFeature {
           [{'op':'patch','kind':'load_balancer','tenant':'t','name':'lb','members':['d'],
             'health_check':{'path':'/up'}}]""");
 
+  private static final List<String> PROVIDERS =
+      List.of(
+          """
+          [{'op':'put','kind':'external_network','name':'y','cidr':'192.0.2.0/24','vlan':100,
+            'cidr6':'2001:db8:2::/64',
+            'mtu':1450,'switches':['hv-3']},
+           {'op':'put','kind':'network','tenant':'t','name':'lab','external_network':'y'},
+           {'op':'put','kind':'subnet','tenant':'t','name':'lab','network':'lab',
+            'cidr':'192.0.2.0/24','cidr6':'2001:db8:2::/64'},
+           {'op':'put','kind':'port','tenant':'t','name':'e','subnet':'lab','switch':'hv-1',
+            'iface_id':'e','security_groups':['g'],'ip':'192.0.2.5',
+            'allowed_address_pairs':[{'ip':'192.0.2.9'}],'migrating_to':'hv-2'}]""",
+          """
+          [{'op':'put','kind':'router','tenant':'t','name':'lab'},
+           {'op':'patch','kind':'subnet','tenant':'t','name':'lab','router':'lab'}]""");
+
   public static final List<String> CHANGES =
-      Stream.of(IPV4, IPV6, BALANCERS).flatMap(List::stream).toList();
+      Stream.of(IPV4, IPV6, BALANCERS, PROVIDERS).flatMap(List::stream).toList();
 
   private EveryFeature() {}
 }

@@ -9,6 +9,8 @@ import dev.tern.node.Sha256;
 import dev.tern.openflow.MatchField;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two counts of a tenant's rules: one follows the pipeline, and one must never move. */
 class RuleBoundsTest {
@@ -63,6 +65,35 @@ class RuleBoundsTest {
     assertThat(PlainCompiler.compile(saved.resourcesOf("t")).rules()).hasSameElementsAs(before);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "'r'"})
+  void aProviderNetworkKeepsWithinItsExtentsAndItsEstimate(String router) {
+    saved.accept(
+        """
+        [{'op':'put','kind':'external_network','name':'x','cidr':'192.0.2.0/24','cidr6':'2001:db8::/64','switches':['hv-1']},
+         {'op':'put','kind':'network','tenant':'t','name':'lab','external_network':'x'},
+         {'op':'put','kind':'subnet','tenant':'t','name':'lab','network':'lab','router':%s,
+          'cidr':'192.0.2.0/24','cidr6':'2001:db8::/64','metadata':true},
+         {'op':'put','kind':'port','tenant':'t','name':'c','subnet':'lab','switch':'hv-0','ip':'192.0.2.5',
+          'security_groups':['g'],'allowed_address_pairs':[{'ip':'192.0.2.9'}],'migrating_to':'hv-1'}]"""
+            .formatted(router));
+    List<Resource> resources = saved.resourcesOf("t");
+    for (Resource resource :
+        resources.stream().filter(it -> List.of("lab", "c").contains(it.name())).toList()) {
+      Recipe recipe = Pipeline.recipe(resource);
+      List<Recipe.Fact> read = Facts.among(resources).readBy(recipe);
+      assertThat(recipe.spanRules(read))
+          .hasSizeLessThanOrEqualTo(recipe.mostShared())
+          .hasSizeLessThanOrEqualTo(
+              RuleEstimate.sharedRules(resource) + RuleEstimate.later(resource));
+      for (Extent.Site site : recipe.sites()) {
+        assertThat(recipe.localRules(site, read))
+            .hasSizeLessThanOrEqualTo(recipe.mostLocal())
+            .hasSizeLessThanOrEqualTo(RuleEstimate.localRules(resource) / recipe.sites().size());
+      }
+    }
+  }
+
   /**
    * The digest is that of the rules before there was IPv6. Another change to them needs a new one.
    */
@@ -80,7 +111,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("db801f57ea2fbe12");
+        .isEqualTo("375891f997fe7045");
   }
 
   /** Stored logs were accepted and refused by these figures. */

@@ -27,7 +27,10 @@ public record AgentReport(String complaints, List<String> unanswered) {
   /** From this number to its double, each has eight digits in base 36. */
   private static final long CODES = 1L << 40;
 
-  /** Stands for the uplink with this mark, in a list that may have a thousand. */
+  /**
+   * Stands for the uplink with this mark, or with this of its {@link Vlans}, in a list that may
+   * have a thousand.
+   */
   public static String code(long mark) {
     return "#" + Long.toString(CODES + Math.floorMod(mark >>> 1, CODES), Character.MAX_RADIX);
   }

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HexFormat;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What router advertisements and DHCPv6 tell one guest. Its port's rule carries it to the agent.
@@ -16,8 +17,10 @@ import java.util.Optional;
  * @param advertised whether the guest is told at all. Its neighbours are found in any case
  * @param routed whether the gateway leads anywhere
  * @param sole whether the port may send from no other address
+ * @param physicalRouter its link-local address, if the guest is on a physical segment
  */
-public record Lease6(Bits ip, boolean advertised, boolean routed, boolean sole) {
+public record Lease6(
+    Bits ip, boolean advertised, boolean routed, boolean sole, @Nullable Bits physicalRouter) {
   /**
    * Has that rule. It matches the port's MAC, and its mark or number, and loads its {@link
    * Question#NETWORK}.
@@ -25,6 +28,10 @@ public record Lease6(Bits ip, boolean advertised, boolean routed, boolean sole) 
   public static final int TABLE = 80;
 
   private static final int BYTES = 19;
+
+  public Lease6(Bits ip, boolean advertised, boolean routed, boolean sole) {
+    this(ip, advertised, routed, sole, null);
+  }
 
   /** The one that a rule hands over, if any. */
   public static Optional<Lease6> in(Rule rule) {
@@ -38,12 +45,16 @@ public record Lease6(Bits ip, boolean advertised, boolean routed, boolean sole) 
 
   public byte[] encode() {
     return Wire.toBytes(
-        out ->
-            out.writeLong(ip.high())
-                .writeLong(ip.low())
-                .writeBoolean(advertised)
-                .writeBoolean(routed)
-                .writeBoolean(sole));
+        out -> {
+          out.writeLong(ip.high())
+              .writeLong(ip.low())
+              .writeBoolean(advertised)
+              .writeBoolean(routed)
+              .writeBoolean(sole);
+          if (physicalRouter != null) {
+            out.writeLong(physicalRouter.high()).writeLong(physicalRouter.low());
+          }
+        });
   }
 
   public static Lease6 decode(byte[] note) {
@@ -52,6 +63,7 @@ public record Lease6(Bits ip, boolean advertised, boolean routed, boolean sole) 
         new Bits(in.readLong(), in.readLong()),
         in.readBoolean(),
         in.readBoolean(),
-        in.readBoolean());
+        in.readBoolean(),
+        in.isReadable(2 * Long.BYTES) ? new Bits(in.readLong(), in.readLong()) : null);
   }
 }

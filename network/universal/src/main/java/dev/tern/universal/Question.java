@@ -92,6 +92,12 @@ public enum Question {
    */
   public static final int PREFIXES = 83;
 
+  /** Has a rule for each address of a port on a provider network. It matches the segment's mark. */
+  public static final int FROM_SEGMENT = 129;
+
+  /** Takes ARP and neighbour discovery for such a port, from whoever sends them on the segment. */
+  public static final int SEGMENT_LINK = 132;
+
   /** Takes a packet back from the agent, with its registers. */
   public static final int RESUME = 72;
 

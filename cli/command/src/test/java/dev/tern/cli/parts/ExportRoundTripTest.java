@@ -61,6 +61,19 @@ class ExportRoundTripTest {
           """
           [{"locked": true}, {"iface_id": "00N"}, {"network_names_only": true}]""");
 
+  /** Only an operator could put it back. */
+  private static final String PROVIDER_NETWORK =
+      """
+      [{"op": "put", "kind": "external_network", "name": "lab", "physical_network": "rack", "vlan": 7,
+        "cidr": "100.64.9.0/24", "cidr6": "2001:db8:ffff::/64", "switches": []},
+       {"op": "put", "kind": "tenant", "name": "lab"},
+       {"op": "put", "kind": "router", "tenant": "lab", "name": "r"},
+       {"op": "put", "kind": "network", "tenant": "lab", "name": "n", "external_network": "lab"},
+       {"op": "put", "kind": "subnet", "tenant": "lab", "name": "s", "network": "n", "router": "r",
+        "cidr": "100.64.9.0/24", "gateway_ip": "100.64.9.2", "cidr6": "2001:db8:ffff::/64"},
+       {"op": "put", "kind": "port", "tenant": "lab", "name": "p", "subnet": "s"},
+       {"op": "put", "kind": "floating_ip", "tenant": "lab", "name": "f", "external_network": "lab"}]""";
+
   private static final String NOTES =
       """
       [{"labels": {"tenant": "N", "port": "no", "remote_group": "x"}}, {"description": "N"}]""";
@@ -82,6 +95,9 @@ class ExportRoundTripTest {
     for (int seed = 0; seed < 60; seed++) {
       var random = new SplittableRandom(seed);
       PartwiseCluster source = randomCluster(random);
+      List<ObjectNode> segment =
+          Json.MAPPER.readTree(PROVIDER_NETWORK).valueStream().map(ObjectNode.class::cast).toList();
+      assertThat(source.submit(Caller.OPERATOR, segment)).isInstanceOf(Result.Accepted.class);
       List<ObjectNode> export = export(source);
       for (ObjectNode item : export) {
         item.propertyNames().forEach(field -> unseen.remove(kindOf(item) + "." + field));

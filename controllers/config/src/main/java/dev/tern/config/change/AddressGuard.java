@@ -9,6 +9,7 @@ import dev.tern.config.state.State;
 import dev.tern.config.store.Draft;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Switch;
 import dev.tern.node.Feature;
@@ -36,7 +37,12 @@ final class AddressGuard {
 
   /** Whether an allocation should look for another address. */
   boolean holds(ExternalNetwork network, int ip, int tenant) {
-    return state.numbers.addresses.holder(ip, tenant) != null || restOfHeldRange(network, ip) > 0;
+    ReleasedAddresses released = state.numbers.addresses;
+    return released.holder(ip, tenant) != null
+        || restOfHeldRange(network, ip) > 0
+        || (Feature.PROVIDER_NETWORKS.at(level)
+            && released.holder(ReleasedAddresses.standIn(network, IpAddress.v4(ip)), tenant)
+                != null);
   }
 
   /** How many addresses from this one on lie in a range that is held as a whole. */
@@ -73,12 +79,18 @@ final class AddressGuard {
         throw anyOf(network, held.lost(), held.datapath());
       }
     }
-    Long holder = released.holder(ip, tenant);
+    checkHolder(ip, spelled, tenant, "gateway");
+  }
+
+  void checkHolder(int ip, String spelled, int tenant, String what) {
+    Long holder = state.numbers.addresses.holder(ip, tenant);
     if (holder != null) {
       throw unsettled(
           "another tenant had "
               + spelled
-              + ", and a gateway has not confirmed its release yet; retry, or choose another address",
+              + ", and a "
+              + what
+              + " has not confirmed its release yet; retry, or choose another address",
           holder);
     }
   }

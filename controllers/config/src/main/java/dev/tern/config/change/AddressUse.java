@@ -8,11 +8,15 @@ import dev.tern.config.numbers.ReleasedAddresses;
 import dev.tern.config.schema.Access;
 import dev.tern.config.state.State;
 import dev.tern.config.store.Catalog;
+import dev.tern.config.store.Store;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.ExternalNetwork.Range;
+import dev.tern.model.Network;
 import dev.tern.model.OutsideAddress;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,9 +52,7 @@ public record AddressUse(long first, long count, Status status, @Nullable Resour
     var network = (ExternalNetwork) new Catalog(state.position, state.store).resource(access, name);
     Map<Integer, ResourceName> holders = new HashMap<>();
     network.ranges().forEach(range -> holders.put(range.gatewayIp(), name));
-    for (Resource owner : state.store.referrers(network)) {
-      holders.put(Objects.requireNonNull(OutsideAddress.of(owner)).ip(), state.store.nameOf(owner));
-    }
+    addHolders(state.store, network, holders);
     ReleasedAddresses released = state.numbers.addresses;
     boolean allHeld = released.allUnsettled(network) || released.anyLost(network);
     var guard = new AddressGuard(state, true);
@@ -70,6 +72,21 @@ public record AddressUse(long first, long count, Status status, @Nullable Resour
       }
     }
     return runs;
+  }
+
+  /** A provider network leads to its subnets, and those to their ports. */
+  private static void addHolders(Store store, Resource parent, Map<Integer, ResourceName> holders) {
+    for (Resource owner : store.referrers(parent)) {
+      OutsideAddress address = OutsideAddress.of(owner);
+      if (owner instanceof Port port) {
+        holders.put(port.ip(), store.nameOf(port));
+      } else if (address != null) {
+        holders.put(address.ip(), store.nameOf(owner));
+      }
+      if (owner instanceof Network || owner instanceof Subnet) {
+        addHolders(store, owner, holders);
+      }
+    }
   }
 
   /** Where an unused address may differ from the one before it. */

@@ -4,6 +4,7 @@ import dev.tern.config.field.Allocation;
 import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.Fields;
+import dev.tern.config.schema.ExternalNetworkSchema;
 import dev.tern.config.schema.NetworkSchema;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.Schema;
@@ -13,6 +14,7 @@ import dev.tern.config.store.Store;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
+import dev.tern.model.Network;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
@@ -64,6 +66,7 @@ final class DependantDrafts {
       if (differs(drafts.of(Kind.NETWORK).get(i), NetworkSchema.MTU)) {
         reachIpv6Subnets(drafts.of(Kind.NETWORK).get(i));
       }
+      reachProviderSubnets(drafts.of(Kind.NETWORK).get(i));
     }
     Balancers.reach(drafts, store);
   }
@@ -87,6 +90,30 @@ final class DependantDrafts {
       for (Resource referrer : store.referrers(old)) {
         if (referrer instanceof Subnet subnet && subnet.cidr6() != null) {
           var _ = drafts.reach(subnet, parent);
+        }
+      }
+    }
+  }
+
+  /**
+   * Subnets are judged by the ranges of the external network, with which their network is saved.
+   * Ports repeat only its segment, so a failover does not reach them.
+   */
+  private void reachProviderSubnets(Draft network) {
+    if (network.continued() instanceof Network old && old.segment() != null) {
+      Draft outside =
+          drafts.find(
+              store.nameOf(store.get(Kind.EXTERNAL_NETWORK, old.segment().externalNetwork())));
+      boolean moved =
+          outside != null
+              && outside.live
+              && ExternalNetworkSchema.OF_THE_SEGMENT.stream()
+                  .anyMatch(field -> differs(outside, field));
+      drafts.beforeReaching(network);
+      for (Resource subnet : store.referrers(old)) {
+        var _ = drafts.reach(subnet, network);
+        if (moved) {
+          store.referrers(subnet).forEach(port -> drafts.reach(port, network));
         }
       }
     }

@@ -9,7 +9,9 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.numbers.ReleasedAddresses;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.OutsideAddressFields;
+import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.Schema;
+import dev.tern.config.schema.SubnetSchema;
 import dev.tern.config.schema.Written;
 import dev.tern.config.state.State;
 import dev.tern.config.store.Draft;
@@ -20,10 +22,12 @@ import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.ExternalNetwork.Range;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port.Binding;
 import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.Digests;
 import dev.tern.node.Feature;
@@ -86,13 +90,14 @@ final class OutsideAddressAllocator {
   void vacate() {
     for (int i = 0; Feature.HELD_OUTSIDE_ADDRESSES.at(level) && i < drafts.all().size(); i++) {
       Resource old = drafts.all().get(i).before;
-      OutsideAddress outsideAddress = ReleasedAddresses.guardedOf(old, level);
-      if (old != null && outsideAddress != null && outsideAddress.at() != null) {
-        int key = outsideAddress.at().switchKey();
+      List<ReleasedAddresses.Guarded> guarded = ReleasedAddresses.guardedOf(old, level);
+      for (int k = 0; old != null && k < guarded.size(); k++) {
+        int key = guarded.get(k).switchKey();
+        int ip = guarded.get(k).ip();
         datapaths = datapaths.isEmpty() ? new Int2LongOpenHashMap() : datapaths;
         datapaths.put(key, ((Switch) store.get(Kind.SWITCH, key)).datapathId());
-        int other = vacated.getOrDefault(outsideAddress.ip(), old.tenant());
-        vacated.put(outsideAddress.ip(), other == old.tenant() ? other : SEVERAL);
+        int other = vacated.getOrDefault(ip, old.tenant());
+        vacated.put(ip, other == old.tenant() ? other : SEVERAL);
       }
     }
   }
@@ -137,7 +142,8 @@ final class OutsideAddressAllocator {
     boolean vouched = drafts.byOperator();
     if (ip == null || (had && moved && !serves(network, ip) && !it.draft().namesOutside)) {
       vouched = false;
-      ip = avoidHeld(it, network, address, allocate(it, network, reference));
+      ip = allocate(it, network, network.ranges(), reference);
+      ip = avoidHeld(it, network, network.ranges(), address, ip);
     } else if (!serves(network, ip)) {
       String pools =
           network.ranges().stream()
@@ -153,14 +159,56 @@ final class OutsideAddressAllocator {
       checkReleased(network, ip, it.tenant(), address, vouched);
     }
     return outsideAddress(
-        network, ip, used ? place(it, network, sameUse && had && !moved ? old : null) : null);
+        network,
+        network.rangeOf(ip).orElseThrow(),
+        ip,
+        used ? place(it, network, sameUse && had && !moved ? old : null) : null);
+  }
+
+  /** See {@link Written#routerOnSegment}. */
+  OutsideAddress ofRouter(Writing it, ExternalNetwork network, Range range, int ip) {
+    OutsideAddress old = OutsideAddress.of(it.continued());
+    boolean had =
+        old != null
+            && old.ip() == ip
+            && old.network() == network.key()
+            && old.label().equals(network.label())
+            && old.vlan() == network.vlan();
+    if (!had) {
+      checkPassing(
+          network, ip, Addresses.ip(ip), it.tenant(), SubnetSchema.GATEWAY_IP, drafts.byOperator());
+      checkGuests(network, IpAddress.v4(ip), it.tenant(), SubnetSchema.GATEWAY_IP);
+    }
+    return outsideAddress(network, range, ip, place(it, network, had ? old : null));
+  }
+
+  /** A free address for a port on the network, in the range of its subnet. */
+  int forPort(Writing it, ExternalNetwork network, Subnet subnet) {
+    List<Range> ranges = network.rangeWith(subnet.cidr()).stream().toList();
+    int ip = allocate(it, network, ranges, PortSchema.IP);
+    ip = avoidHeld(it, network, ranges, PortSchema.IP, ip);
+    spokenFor().add(ip);
+    return ip;
   }
 
   /** One that is taken is left for the save, which names its holder. */
-  private void checkReleased(
-      ExternalNetwork network, int ip, int tenant, Field<?> field, boolean vouched) {
+  void checkReleased(ExternalNetwork network, int ip, int tenant, Field<?> field, boolean vouched) {
     if (!store.isTaken(OutsideAddressFields.ADDRESSES.claim(network.key(), ip))) {
       checkPassing(network, ip, Addresses.ip(ip), tenant, field, vouched);
+      checkGuests(network, IpAddress.v4(ip), tenant, field);
+    }
+  }
+
+  /** Refuses an address that a switch may still serve for another tenant's provider network. */
+  void checkGuests(ExternalNetwork network, IpAddress ip, int tenant, Field<?> field) {
+    if (Feature.PROVIDER_NETWORKS.at(level)) {
+      int standIn = ReleasedAddresses.standIn(network, ip);
+      checkVacated(standIn, ip.toString(), tenant, field);
+      try {
+        guard.checkHolder(standIn, ip.toString(), tenant, "switch");
+      } catch (Refusal refusal) {
+        throw refusal.in(field);
+      }
     }
   }
 
@@ -183,12 +231,7 @@ final class OutsideAddressAllocator {
       int tenant,
       Field<?> field,
       boolean vouched) {
-    if (vacated.getOrDefault(ip, tenant) != tenant) {
-      throw new Refusal(
-              Problem.Code.CONFLICT,
-              spelled + " passes from one tenant to another; release it in an earlier change")
-          .in(field);
-    }
+    checkVacated(ip, spelled, tenant, field);
     try {
       guard.check(network, ip, spelled, tenant, vouched);
     } catch (Refusal refusal) {
@@ -196,9 +239,17 @@ final class OutsideAddressAllocator {
     }
   }
 
+  private void checkVacated(int ip, String spelled, int tenant, Field<?> field) {
+    if (vacated.getOrDefault(ip, tenant) != tenant) {
+      throw new Refusal(
+              Problem.Code.CONFLICT,
+              spelled + " passes from one tenant to another; release it in an earlier change")
+          .in(field);
+    }
+  }
+
   private static OutsideAddress outsideAddress(
-      ExternalNetwork network, int ip, @Nullable Binding at) {
-    Range range = network.rangeOf(ip).orElseThrow();
+      ExternalNetwork network, Range range, int ip, @Nullable Binding at) {
     Cidr first = range.cidr().equals(network.cidr()) ? null : network.cidr();
     return new OutsideAddress(
         network.key(),
@@ -208,7 +259,8 @@ final class OutsideAddressAllocator {
         network.mtu(),
         ip,
         at,
-        first);
+        first,
+        network.vlan());
   }
 
   private static boolean serves(ExternalNetwork network, int ip) {
@@ -276,9 +328,9 @@ final class OutsideAddressAllocator {
   private record Search(int network, Cidr pool, Skipping skipping) {}
 
   /** What the change itself gives up comes last, since only its own tenant may take that. */
-  private int allocate(Written it, ExternalNetwork network, Field<?> field) {
-    Integer ip = search(it, network, Skipping.VACATED);
-    ip = ip != null ? ip : search(it, network, Skipping.NOTHING);
+  private int allocate(Written it, ExternalNetwork network, List<Range> ranges, Field<?> field) {
+    Integer ip = search(it, network, ranges, Skipping.VACATED);
+    ip = ip != null ? ip : search(it, network, ranges, Skipping.NOTHING);
     if (ip == null) {
       throw new Refusal(
               Problem.Code.EXHAUSTED, "external network " + network.name() + " has no free address")
@@ -291,10 +343,11 @@ final class OutsideAddressAllocator {
    * Takes another address in place of one that a gateway may still hold. A replay of the accepted
    * changes does not know which those are, so the choice is written into the operation.
    */
-  private int avoidHeld(Writing it, ExternalNetwork network, Field<Integer> address, int ip) {
+  private int avoidHeld(
+      Writing it, ExternalNetwork network, List<Range> ranges, Field<Integer> address, int ip) {
     Integer other =
         it.draft().writtenBy >= 0 && guard.holds(network, ip, it.tenant())
-            ? search(it, network, Skipping.VACATED_AND_HELD)
+            ? search(it, network, ranges, Skipping.VACATED_AND_HELD)
             : null;
     if (other == null) {
       return ip;
@@ -303,8 +356,9 @@ final class OutsideAddressAllocator {
     return other;
   }
 
-  private @Nullable Integer search(Written it, ExternalNetwork network, Skipping skipping) {
-    for (Range range : network.ranges()) {
+  private @Nullable Integer search(
+      Written it, ExternalNetwork network, List<Range> ranges, Skipping skipping) {
+    for (Range range : ranges) {
       Integer ip =
           skipping == Skipping.VACATED_AND_HELD && guard.holdsAll(network, range.pool())
               ? null
@@ -343,13 +397,18 @@ final class OutsideAddressAllocator {
     return range.serves(ip)
         && !store.isTaken(OutsideAddressFields.ADDRESSES.claim(network.key(), ip))
         && !spokenFor().contains(ip)
-        && !isSkipped(ip, skipping);
+        && !isSkipped(ip, skipping)
+        && !(Feature.PROVIDER_NETWORKS.at(level)
+            && isSkipped(ReleasedAddresses.standIn(network, IpAddress.v4(ip)), skipping));
   }
 
   private IntSet spokenFor() {
     if (spokenFor == null) {
       spokenFor = new IntOpenHashSet();
       for (Draft draft : drafts.all()) {
+        if (Feature.PROVIDER_NETWORKS.at(level) && draft.live) {
+          addSegmentsAddress(draft, spokenFor);
+        }
         for (Schema.Allocated address : addressesOf(draft.name.kind())) {
           if (draft.live
               && draft.fields().get(address.scope()) != null
@@ -363,5 +422,18 @@ final class OutsideAddressAllocator {
       }
     }
     return spokenFor;
+  }
+
+  /** Whether it is on a physical segment may not be known yet, and no harm comes if it is not. */
+  private static void addSegmentsAddress(Draft draft, IntSet addresses) {
+    Integer ip =
+        switch (draft.name.kind()) {
+          case PORT -> draft.fields().get(PortSchema.IP);
+          case SUBNET -> draft.fields().get(SubnetSchema.GATEWAY_IP);
+          default -> null;
+        };
+    if (ip != null) {
+      addresses.add(ip.intValue());
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.tern.config.numbers.Numbers;
 import dev.tern.config.numbers.ReleasedOfports;
 import dev.tern.config.schema.AddressPairs;
 import dev.tern.config.schema.Claim;
+import dev.tern.config.schema.OutsideAddressFields;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.SubnetSchema;
 import dev.tern.config.state.State;
@@ -16,6 +17,7 @@ import dev.tern.config.store.Draft;
 import dev.tern.config.store.Store;
 import dev.tern.config.table.SmallMap;
 import dev.tern.model.Cidr;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -37,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  * takes along if they are free, then new ones. Clashes in the first pass are left for the save.
  */
 final class PortAllocator {
-  /** Locally administered; the port's key fills the last four bytes. */
-  private static final long MAC_PREFIX = 0x0674_0000_0000L;
-
   private static final int IN_USE = -1;
 
   private record Placed(Draft draft, int tenant, Subnet subnet, int switchKey) {}
@@ -103,7 +102,7 @@ final class PortAllocator {
     pass(ports, this::claimFirm);
     pass(ports, this::noteAvoided);
     pass(ports, this::claimLoose);
-    pass(ports, this::claimNew);
+    pass(ports, port -> claimNew(port, resolver));
     if (anyIpv6(ports)) {
       pass(ports, port -> ipv6(port).claimFirm());
       pass(ports, port -> ipv6(port).claimLoose());
@@ -220,11 +219,9 @@ final class PortAllocator {
         PortSchema.IP,
         ip ->
             port.subnet.cidr().hasHost(ip)
+                && isFreeOnItsSegment(port, ip)
                 && take(PortSchema.IPS.claim(port.tenant, port.subnet.key(), ip)));
-    keepIf(
-        draft,
-        PortSchema.MAC,
-        mac -> take(PortSchema.MACS.claim(port.tenant, port.subnet.network(), mac)));
+    keepIf(draft, PortSchema.MAC, mac -> takeMac(port, mac));
     skipLimit.renew();
     keepIf(draft, PortSchema.OFPORT, ofport -> takeOfport(port, ofport));
   }
@@ -236,9 +233,14 @@ final class PortAllocator {
     }
   }
 
-  private void claimNew(Placed port) {
+  private void claimNew(Placed port, Resolver resolver) {
     Draft draft = port.draft;
     Subnet subnet = port.subnet;
+    ExternalNetwork segment = segmentOf(port);
+    if (segment != null && draft.fields().get(PortSchema.IP) == null) {
+      int ip = resolver.outsideAddresses().forPort(resolver.resolve(draft), segment, subnet);
+      draft.set(draft.fields().with(PortSchema.IP, ip));
+    }
     if (draft.fields().get(PortSchema.IP) == null) {
       Cidr cidr = subnet.cidr();
       int offset =
@@ -257,7 +259,7 @@ final class PortAllocator {
     }
     if (draft.fields().get(PortSchema.MAC) == null) {
       int low = draft.key;
-      while (!take(PortSchema.MACS.claim(port.tenant, subnet.network(), mac(low)))) {
+      while (!takeMac(port, mac(low))) {
         // An odd stride visits every value, and leaves the next ports' own alone.
         low += 0x9e3779b1;
       }
@@ -298,7 +300,24 @@ final class PortAllocator {
 
   /** The MAC that a port with this key gets, unless it is taken. */
   static long mac(int key) {
-    return MAC_PREFIX | Integer.toUnsignedLong(key);
+    return Port.ALLOCATED_MACS | Integer.toUnsignedLong(key);
+  }
+
+  private @Nullable ExternalNetwork segmentOf(Placed port) {
+    return port.subnet.provider() == null ? null : store.segmentUnder(port.subnet.network());
+  }
+
+  private boolean isFreeOnItsSegment(Placed port, int ip) {
+    ExternalNetwork segment = segmentOf(port);
+    return segment == null
+        || (segment.rangeOf(ip).isPresent()
+            && take(OutsideAddressFields.ADDRESSES.claim(segment.key(), ip)));
+  }
+
+  private boolean takeMac(Placed port, long mac) {
+    ExternalNetwork segment = segmentOf(port);
+    return (segment == null || take(PortSchema.SEGMENT_MACS.claim(segment.key(), mac)))
+        && take(PortSchema.MACS.claim(port.tenant, port.subnet.network(), mac));
   }
 
   private boolean take(Claim claim) {

@@ -7,7 +7,6 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Claim;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.SubnetSchema;
-import dev.tern.config.schema.Written;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.Store;
 import dev.tern.model.Addresses;
@@ -35,7 +34,7 @@ public record Resolver(
     int level,
     OutsideAddressAllocator outsideAddresses,
     Map<Claim, Draft> keptSlots) {
-  Written resolve(Draft draft) {
+  Writing resolve(Draft draft) {
     Resource continued = draft.continued();
     long revision = draft.revised || continued == null ? nextRevision : continued.revision();
     int tenant = draft.name.kind().inTenant() ? tenantOf(draft) : Resource.SYSTEM_TENANT;

@@ -68,7 +68,10 @@ final class SubnetMove {
         state.store.find(draft.name.referent(Kind.NETWORK, fields.require(SubnetSchema.NETWORK)));
     var move = new SubnetMove(state, from, network == null ? from.network() : network.key(), range);
     // Drafts would reach each port up to twice.
-    if (move.before.isEmpty() || 2 * move.before.size() > Limits.RESOURCES_PER_CHANGE) {
+    if (from.provider() != null
+        || state.store.segmentUnder(move.toNetwork) != null
+        || move.before.isEmpty()
+        || 2 * move.before.size() > Limits.RESOURCES_PER_CHANGE) {
       return null;
     }
     for (Resource resource : move.after) {

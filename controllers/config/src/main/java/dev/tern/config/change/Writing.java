@@ -10,6 +10,8 @@ import dev.tern.config.schema.Schema;
 import dev.tern.config.schema.Written;
 import dev.tern.config.store.Draft;
 import dev.tern.model.Cidr;
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
@@ -140,6 +142,32 @@ record Writing(Resolver resolver, Draft draft, int tenant, long revision) implem
   @Override
   public Refusal outside(Field<Integer> address, Cidr range) {
     return Resolver.outside(draft, address, range);
+  }
+
+  @Override
+  public @Nullable ExternalNetwork segmentUnder(int network) {
+    return resolver.store().segmentUnder(network);
+  }
+
+  @Override
+  public OutsideAddress routerOnSegment(
+      ExternalNetwork segment, ExternalNetwork.Range range, int ip) {
+    return resolver.outsideAddresses().ofRouter(this, segment, range, ip);
+  }
+
+  @Override
+  public void checkReleased(ExternalNetwork segment, IpAddress ip, Field<?> field) {
+    OutsideAddressAllocator addresses = resolver.outsideAddresses();
+    if (ip.isV6()) {
+      addresses.checkGuests(segment, ip, tenant, field);
+    } else {
+      addresses.checkReleased(segment, ip.toInt(), tenant, field, byOperator());
+    }
+  }
+
+  @Override
+  public boolean byOperator() {
+    return resolver.drafts().byOperator();
   }
 
   @Override

@@ -7,8 +7,11 @@ import dev.tern.config.store.Store;
 import dev.tern.config.table.Section;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.OutsideAddress;
+import dev.tern.model.PhysicalSegment;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
@@ -26,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -64,6 +68,20 @@ public final class ReleasedAddresses implements Section {
     return STAND_INS.base() | ((int) (high + shift) & ~STAND_INS.mask());
   }
 
+  /**
+   * A provider network's addresses stand for themselves only on their segment, since many VLANs
+   * have the same private ones.
+   */
+  private static int standIn(String label, int vlan, IpAddress ip) {
+    long segment = Digests.HASH.hashCharsToLong(vlan + label);
+    long hash = Digests.HASH.hashLongLongLongToLong(segment, ip.high(), ip.low());
+    return STAND_INS.base() | ((int) hash & ~STAND_INS.mask());
+  }
+
+  public static int standIn(ExternalNetwork network, IpAddress ip) {
+    return standIn(network.label(), network.vlan(), ip);
+  }
+
   /** Those under which the prefix may have been released, at this level or an earlier one. */
   public static IntStream standIns(Cidr prefix, int level) {
     return IntStream.of(standIn(prefix, level), standIn(prefix, FeatureLevel.SOUND));
@@ -73,18 +91,39 @@ public final class ReleasedAddresses implements Section {
     return STAND_INS.contains(ip);
   }
 
-  /**
-   * A resource's outside address. For a subnet that is routed outside, its address is the stand-in.
-   */
-  public static @Nullable OutsideAddress guardedOf(@Nullable Resource resource, int level) {
-    return resource instanceof Subnet subnet && subnet.outside() != null
-        ? subnet.outside().outsideAddress().withIp(standIn(requireNonNull(subnet.cidr6()), level))
-        : OutsideAddress.of(resource);
+  /** An address for which a switch answers on a physical network, or its stand-in. */
+  public record Guarded(int ip, int switchKey) {}
+
+  public static List<Guarded> guardedOf(@Nullable Resource resource, int level) {
+    if (resource instanceof Port port) {
+      return port.segment() == null ? List.of() : guardedOf(port, port.segment());
+    }
+    Subnet subnet = resource instanceof Subnet it ? it : null;
+    Subnet.Outside outside = subnet == null ? null : subnet.outside();
+    OutsideAddress own = outside == null ? OutsideAddress.of(resource) : outside.outsideAddress();
+    if (own == null || own.at() == null) {
+      return List.of();
+    }
+    int ip =
+        subnet == null
+            ? own.ip()
+            : outside == null
+                ? standIn(own.label(), own.vlan(), IpAddress.v4(own.ip()))
+                : standIn(requireNonNull(subnet.cidr6()), level);
+    return List.of(new Guarded(ip, own.at().switchKey()));
+  }
+
+  private static List<Guarded> guardedOf(Port port, PhysicalSegment on) {
+    return Stream.concat(Stream.of(IpAddress.v4(port.ip())), Stream.ofNullable(port.ip6()))
+        .map(ip -> standIn(on.label(), on.vlan(), ip))
+        .flatMap(ip -> port.bindings().stream().map(at -> new Guarded(ip, at.switchKey())))
+        .toList();
   }
 
   private static boolean changesPrefix(Draft draft) {
     return draft.before instanceof Subnet old
         && draft.after instanceof Subnet now
+        && old.provider() == null
         && !Objects.equals(old.cidr6(), now.cidr6());
   }
 
@@ -93,21 +132,15 @@ public final class ReleasedAddresses implements Section {
    */
   public void release(List<Draft> drafts, Int2LongMap datapaths, long group, int level) {
     for (Draft draft : drafts) {
-      OutsideAddress old = guardedOf(draft.before, level);
-      OutsideAddress now = guardedOf(draft.after, level);
-      if (old != null
-          && old.at() != null
-          && !(now != null
-              && draft.continued() != null
-              && now.ip() == old.ip()
-              && !changesPrefix(draft)
-              && now.at() != null
-              && now.at().switchKey() == old.at().switchKey())) {
-        release(
-            datapaths.get(old.at().switchKey()),
-            old.ip(),
-            requireNonNull(draft.before).tenant(),
-            group);
+      List<Guarded> kept =
+          draft.continued() == null || changesPrefix(draft)
+              ? List.of()
+              : guardedOf(draft.after, level);
+      for (Guarded old : guardedOf(draft.before, level)) {
+        if (!kept.contains(old)) {
+          release(
+              datapaths.get(old.switchKey), old.ip, requireNonNull(draft.before).tenant(), group);
+        }
       }
     }
   }

@@ -162,6 +162,9 @@ public final class BalancedPorts {
   }
 
   private End end(Port port, Field<?> field) {
+    if (port.segment() != null) {
+      throw ProviderNetworks.notYet("a load balancer or its members", field);
+    }
     Member member = former.get(port.key());
     End had = member == null ? formerAddress : member.end();
     if (had != null && had.port() == port.key()) {

@@ -21,11 +21,14 @@ import dev.tern.model.ExternalNetwork.Range6;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Network;
+import dev.tern.node.Digests;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +69,7 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
           .references(4, "switches", Kind.SWITCH, Limits.UPLINKS, ExternalNetwork::switches)
           .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byRemoval())
           .required()
-          .about("Those with an interface whose iface-id is uplink/NAME.");
+          .about("Those with an interface whose iface-id is uplink/PHYSICAL_NETWORK.");
   static final Field<List<String>> DOWN_SWITCHES =
       FIELDS
           .references(
@@ -137,12 +140,51 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
           .about("The physical router, in cidr6 or link-local. By default the first host.");
   static final Field<Cidr> POOL6 =
       FIELDS
-          .value(10, "pool6", ValueType.RANGE6, ofRange6(Range6::pool))
+          .value(
+              10,
+              "pool6",
+              ValueType.RANGE6,
+              ofRange6(six -> six.pool().equals(six.cidr()) ? null : six.pool()))
           .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byLeaving())
           .since(FeatureLevel.REGION)
           .noColumn()
           .about(
               "Subnets whose cidr6 is in it are routed here. The physical router must take it to be on the link.");
+
+  static final Field<String> PHYSICAL_NETWORK =
+      FIELDS
+          .value(
+              11,
+              "physical_network",
+              ValueType.NAME,
+              network ->
+                  network.physicalNetwork().equals(network.name())
+                      ? null
+                      : network.physicalNetwork())
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byAnyChange())
+          .since(FeatureLevel.STEADY)
+          .noColumn()
+          .about("Its uplinks are labelled uplink/PHYSICAL_NETWORK. By default its own name.");
+
+  static final Field<Integer> VLAN =
+      FIELDS
+          .value(
+              12,
+              "vlan",
+              ValueType.number(1, 4094),
+              network -> network.vlan() == 0 ? null : network.vlan())
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byAnyChange())
+          .since(FeatureLevel.STEADY)
+          .noColumn()
+          .about("The tag of its frames on the uplinks. Leave it out if they are VLAN devices.");
+
+  /** What the ports of its provider networks repeat. */
+  public static final List<Field<?>> OF_THE_SEGMENT =
+      List.of(PHYSICAL_NETWORK, VLAN, CIDR6, GATEWAY_IP6);
+
+  /** A hash stands for the physical network and the VLAN. */
+  private static final Unique SEGMENTS =
+      new Unique(VLAN, _ -> "this segment of the physical network");
 
   static final ExternalNetworkSchema INSTANCE = new ExternalNetworkSchema();
 
@@ -185,10 +227,13 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
         down,
         it.fields().get(TENANTS) == null ? null : it.keysOf(TENANTS),
         furtherRanges(it, cidr),
-        range6(it));
+        range6(it),
+        it.fields().getOr(PHYSICAL_NETWORK, it.name()),
+        it.fields().getOr(VLAN, 0));
   }
 
-  private static <T> Function<ExternalNetwork, @Nullable T> ofRange6(Function<Range6, T> part) {
+  private static <T> Function<ExternalNetwork, @Nullable T> ofRange6(
+      Function<Range6, @Nullable T> part) {
     return network -> network.range6() == null ? null : part.apply(network.range6());
   }
 
@@ -203,6 +248,8 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
         && (given == null || (old != null && old.gatewayIp().equals(given)))) {
       return null;
     }
+    boolean onlyForGuests = pool == null && Feature.PROVIDER_NETWORKS.at(it.level());
+    pool = onlyForGuests ? cidr : pool;
     if (cidr == null || pool == null) {
       throw Refusal.invalid("IPv6 needs both cidr6 and pool6").in(cidr == null ? CIDR6 : POOL6);
     }
@@ -210,8 +257,9 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
     if (!cidr.contains(gateway) && !Cidr.LINK_LOCAL.contains(gateway)) {
       throw Refusal.invalid(gateway + " is neither in " + cidr + " nor link-local").in(GATEWAY_IP6);
     }
-    if (pool.prefix() > Ipv6Literals.SUBNET_PREFIX
-        || (cidr.overlaps(pool) && cidr.prefix() <= pool.prefix())) {
+    if (!onlyForGuests
+        && (pool.prefix() > Ipv6Literals.SUBNET_PREFIX
+            || (cidr.overlaps(pool) && cidr.prefix() <= pool.prefix()))) {
       throw Refusal.invalid(pool + " has no /64 outside " + cidr + " to give a subnet").in(POOL6);
     }
     if (it.get(MTU) < Network.LEAST_MTU6) {
@@ -262,8 +310,13 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
 
   @Override
   List<Claim> claims(ExternalNetwork network, Resources others) {
-    return network.ranges().stream()
-        .map(range -> OutsideAddressFields.ADDRESSES.claim(network.key(), range.gatewayIp()))
+    long segment = Digests.HASH.hashCharsToLong(network.vlan() + network.label());
+    return Stream.concat(
+            network.ranges().stream()
+                .map(
+                    range ->
+                        OutsideAddressFields.ADDRESSES.claim(network.key(), range.gatewayIp())),
+            Stream.of(SEGMENTS.claim(Unique.CLUSTER, segment)))
         .toList();
   }
 }

@@ -7,7 +7,11 @@ import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Loss;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.Kind;
 import dev.tern.model.Network;
+import dev.tern.model.PhysicalSegment;
+import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
 import java.util.List;
 
@@ -22,7 +26,22 @@ public final class NetworkSchema extends Schema<Network> {
           .since(FeatureLevel.GUESTS)
           .byDefault(Network.DEFAULT_MTU)
           .about(
-              "The largest IP packet. Guests learn it by DHCP. The underlay must carry 50 bytes more.");
+              "The largest IP packet. Guests learn it by DHCP. The underlay must carry 50 bytes more. A provider network has that of its segment.");
+
+  static final Field<String> EXTERNAL_NETWORK =
+      FIELDS
+          .reference(
+              1,
+              "external_network",
+              Kind.EXTERNAL_NETWORK,
+              network ->
+                  network.segment() == null ? Resource.NO_KEY : network.segment().externalNetwork())
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byLeaving())
+          .since(FeatureLevel.STEADY)
+          .operatorsOnly()
+          .kept()
+          .noColumn()
+          .about("Its guests are on that physical segment. Given only when the network is made.");
 
   static final NetworkSchema INSTANCE = new NetworkSchema();
 
@@ -32,8 +51,14 @@ public final class NetworkSchema extends Schema<Network> {
 
   @Override
   public Network build(Written it) {
+    ExternalNetwork outside = ProviderNetworks.segmentOfNetwork(it);
     return new Network(
-        it.tenant(), it.key(), it.name(), it.revision(), it.hasGuests() ? it.get(MTU) : 0);
+        it.tenant(),
+        it.key(),
+        it.name(),
+        it.revision(),
+        outside != null ? outside.mtu() : it.hasGuests() ? it.get(MTU) : 0,
+        outside == null ? null : PhysicalSegment.of(outside));
   }
 
   @Override

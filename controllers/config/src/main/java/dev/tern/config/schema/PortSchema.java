@@ -277,6 +277,11 @@ public final class PortSchema extends Schema<Port> {
   /** In a subnet: an address that ports share, with one of its slots. */
   static final Unique SLOTS = new Unique(PAIRS, Long::toString);
 
+  /** These two are among all that use an external network. */
+  public static final Unique SEGMENT_MACS = new Unique(MAC, Addresses::mac);
+
+  private static final Unique SEGMENT_IPS6 = new Unique(IP6, _ -> "this address");
+
   /** A hash stands for the id. */
   private static final Unique IFACE_IDS = new Unique(IFACE_ID, _ -> "this id");
 
@@ -322,7 +327,8 @@ public final class PortSchema extends Schema<Port> {
             limits(it.fields().getOr(LIMITS, Fields.EMPTY)),
             it.fields().get(IP6),
             /* tenure= */ 0,
-            /* holder= */ 0));
+            /* holder= */ 0,
+            ProviderNetworks.segmentOfPort(it)));
   }
 
   private static RateLimits limits(Fields given) {
@@ -379,6 +385,14 @@ public final class PortSchema extends Schema<Port> {
     IpAddress ip6 = port.ip6();
     if (ip6 != null) {
       claims.add(IPS6.claim(port.tenant(), port.subnet(), ip6.low()));
+    }
+    if (port.segment() != null) {
+      int segment = port.segment().externalNetwork();
+      claims.add(OutsideAddressFields.ADDRESSES.claim(segment, port.ip()));
+      claims.add(SEGMENT_MACS.claim(segment, port.mac()));
+      if (ip6 != null) {
+        claims.add(SEGMENT_IPS6.claim(segment, ip6.low()));
+      }
     }
     Binding at = port.binding();
     if (at != null) {

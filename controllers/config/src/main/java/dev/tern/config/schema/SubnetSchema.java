@@ -15,11 +15,14 @@ import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Network;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Router;
 import dev.tern.model.Subnet;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +136,16 @@ public final class SubnetSchema extends Schema<Subnet> {
           .about(
               "Its cidr6 is in the pool6 of its router's external network, and is routed there. Otherwise absent.");
 
+  static final Field<String> GATEWAY_SWITCH =
+      OutsideAddressFields.gatewaySwitch(FIELDS, 27)
+          .noColumn()
+          .about(
+              "On a provider network, the switch on which its router meets the physical machines.");
+
+  /** An external network's own router, where a subnet's router is that. */
+  private static final Unique SEGMENT_ROUTERS =
+      new Unique(GATEWAY_IP, ip -> Addresses.ip((int) ip));
+
   /** The high half of a /64: in a network, in a router, and if it is public, in the cluster. */
   public static final Unique PREFIXES =
       new Unique(
@@ -151,7 +164,11 @@ public final class SubnetSchema extends Schema<Subnet> {
   @Override
   public Subnet build(Written it) {
     Cidr cidr = it.get(CIDR);
-    int gateway = gateway(it.fields());
+    ExternalNetwork segment =
+        Feature.PROVIDER_NETWORKS.at(it.level()) ? it.segmentUnder(it.keyOf(NETWORK)) : null;
+    ExternalNetwork.Range range = segment == null ? null : ProviderNetworks.rangeOf(it, segment);
+    int gateway =
+        range == null ? gateway(it.fields()) : it.fields().getOr(GATEWAY_IP, range.gatewayIp());
     if (!cidr.hasHost(gateway)) {
       throw it.outside(GATEWAY_IP, cidr);
     }
@@ -174,7 +191,10 @@ public final class SubnetSchema extends Schema<Subnet> {
         it.hasGuests() ? dhcp(it) : null,
         services(it, cidr),
         cidr6,
-        outside);
+        outside,
+        segment == null || range == null
+            ? null
+            : ProviderNetworks.ofSubnet(it, segment, range, gateway, outside));
   }
 
   private static void checkMtu(Network network) {
@@ -226,11 +246,18 @@ public final class SubnetSchema extends Schema<Subnet> {
   List<Claim> claims(Subnet subnet, Resources others) {
     Claim gateway = PortSchema.IPS.claim(subnet.tenant(), subnet.key(), subnet.gatewayIp());
     Cidr cidr6 = subnet.cidr6();
-    if (cidr6 == null) {
-      return List.of(gateway);
+    OutsideAddress router = subnet.routerOnSegment();
+    var claims = new ArrayList<>(List.of(gateway));
+    if (router != null) {
+      claims.addAll(OutsideAddressFields.claims(router));
+      if (router.ip() == router.gatewayIp()) { // The external network itself has claimed that.
+        claims.set(1, SEGMENT_ROUTERS.claim(router.network(), router.ip()));
+      }
     }
-    var claims =
-        new ArrayList<>(List.of(gateway, PREFIXES.claim(subnet.network(), cidr6.first().high())));
+    if (cidr6 == null) {
+      return claims;
+    }
+    claims.add(PREFIXES.claim(subnet.network(), cidr6.first().high()));
     if (subnet.routed()) {
       claims.add(PREFIXES.claim(subnet.router(), cidr6.first().high()));
     }

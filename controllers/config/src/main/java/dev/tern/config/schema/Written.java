@@ -5,6 +5,8 @@ import dev.tern.config.field.Fields;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.model.Cidr;
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.OutsideAddress;
 import dev.tern.model.Resource;
@@ -94,6 +96,17 @@ public interface Written {
 
   /** Where the subnet's prefix is routed, if it is from that pool. */
   Subnet.@Nullable Outside outsideOf(Cidr prefix, int router);
+
+  /** The external network that the guests of this network are on, if any. */
+  @Nullable ExternalNetwork segmentUnder(int network);
+
+  boolean byOperator();
+
+  /** Gives a subnet's router this address on its physical segment, and a gateway. */
+  OutsideAddress routerOnSegment(ExternalNetwork segment, ExternalNetwork.Range range, int ip);
+
+  /** Refuses an address of the segment that a switch may still serve for another tenant. */
+  void checkReleased(ExternalNetwork segment, IpAddress ip, Field<?> field);
 
   default String name() {
     return id().name();

@@ -48,6 +48,11 @@ public final class RuleEstimate {
   private static final int LOCAL_PER_IP6 = 2;
   private static final int SHARED_PER_CIDR6 = 4;
   private static final int LOCAL_PER_PUBLIC6 = 4;
+  private static final int LOCAL_PER_SEGMENT = 18;
+  private static final int LOCAL_PER_SEGMENT6 = 13;
+  private static final int LOCAL_PER_SEGMENT_PAIR = 5;
+  private static final int LOCAL_PER_SEGMENT_ROUTER = 20;
+  private static final int SHARED_PER_SEGMENT = 4;
 
   /** These stand in for a group or a switch in {@link #counts}; no key is below 1. */
   public static final int ANY_GROUP = 0;
@@ -302,7 +307,8 @@ public final class RuleEstimate {
       case Subnet subnet ->
           SHARED_PER_SUBNET
               + (subnet.services().any() ? SHARED_PER_SERVICES : 0)
-              + (subnet.cidr6() == null ? 0 : SHARED_PER_CIDR6);
+              + (subnet.cidr6() == null ? 0 : SHARED_PER_CIDR6)
+              + (subnet.provider() == null ? 0 : SHARED_PER_SEGMENT);
       case Router router ->
           router.routes().size() + (router.outsideAddress() == null ? 0 : SHARED_PER_OUTLET);
       case Network network -> network.mtuOrDefault() == Network.DEFAULT_MTU ? 0 : SHARED_PER_MTU;
@@ -320,7 +326,9 @@ public final class RuleEstimate {
       return port.seats() * localRules(port);
     }
     if (resource instanceof Subnet subnet) {
-      return subnet.outside() == null ? 0 : LOCAL_PER_PUBLIC6;
+      return subnet.outside() == null
+          ? LOCAL_PER_SEGMENT_ROUTER * subnet.bindings().size()
+          : LOCAL_PER_PUBLIC6;
     }
     if (resource instanceof LoadBalancer balancer) {
       // An unbound member counts too, so that its binding adds nothing here.
@@ -343,9 +351,7 @@ public final class RuleEstimate {
         action.accept(port.binding().switchKey(), localRulesAtRest(port) + 1); // It may be served.
       }
     } else {
-      resource
-          .bindings()
-          .forEach(at -> action.accept(at.switchKey(), localRules(OutsideAddress.of(resource))));
+      resource.bindings().forEach(at -> action.accept(at.switchKey(), localRules(resource)));
     }
   }
 
@@ -376,7 +382,12 @@ public final class RuleEstimate {
 
   private static int localRules(Port port, boolean moving) {
     return LOCAL_PER_PORT * (1 + port.pairs().size() + (moving ? 1 : 0))
-        + (port.ip6() == null ? 0 : LOCAL_PER_IP6);
+        + (port.ip6() == null ? 0 : LOCAL_PER_IP6)
+        + (port.segment() == null
+            ? 0
+            : LOCAL_PER_SEGMENT
+                + LOCAL_PER_SEGMENT_PAIR * port.pairs().size()
+                + (port.ip6() == null ? 0 : LOCAL_PER_SEGMENT6));
   }
 
   /** The security groups whose rules a resource may bring to each of its switches. */

@@ -13,8 +13,11 @@ import dev.tern.config.schema.Unique;
 import dev.tern.config.table.SharedTable;
 import dev.tern.model.Cidr;
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.LoadBalancer;
+import dev.tern.model.Network;
+import dev.tern.model.PhysicalSegment;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
@@ -402,6 +405,15 @@ public final class Store implements Resources {
   /** Another subnet of the network or router that overlaps the range. */
   public @Nullable Subnet overlapping(int tenant, int parent, Cidr cidr) {
     return toWrite(tenant).overlapping(parent, cidr);
+  }
+
+  /** The external network that a network's guests are on. Null also while either is taken out. */
+  public @Nullable ExternalNetwork segmentUnder(int network) {
+    PhysicalSegment segment =
+        has(Kind.NETWORK, network) ? ((Network) get(Kind.NETWORK, network)).segment() : null;
+    return segment != null && has(Kind.EXTERNAL_NETWORK, segment.externalNetwork())
+        ? (ExternalNetwork) get(Kind.EXTERNAL_NETWORK, segment.externalNetwork())
+        : null;
   }
 
   /** What refers to the resource, by kind and then key. For a tenant, all that it owns. */

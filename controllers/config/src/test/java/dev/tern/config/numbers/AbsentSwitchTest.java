@@ -117,7 +117,7 @@ class AbsentSwitchTest {
   void soAreTheKeysOfLongLivedNetworks() {
     var numbers = new Numbers();
     numbers.gaveOut(Kind.NETWORK, 100);
-    numbers.release(new Network(1, 102, "old", 1, 0), 7, FeatureLevel.TOP);
+    numbers.release(new Network(1, 102, "old", 1), 7, FeatureLevel.TOP);
     for (int expected : new int[] {101, 103}) {
       int key = numbers.copy().nextKey(Kind.ROUTER, numbers.lastKey(Kind.ROUTER), _ -> false);
       assertThat(key).isEqualTo(expected);

@@ -66,7 +66,7 @@ public final class GatewayFailover {
   private CompletableFuture<Void> review(List<ExternalNetwork> networks) {
     healthByUplink
         .keySet()
-        .retainAll(networks.stream().map(ExternalNetwork::label).collect(Collectors.toSet()));
+        .retainAll(networks.stream().map(GatewayFailover::uplinkOf).collect(Collectors.toSet()));
     if (networks.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -81,7 +81,8 @@ public final class GatewayFailover {
   }
 
   private CompletableFuture<?> record(ExternalNetwork network, InstallStatus now) {
-    GatewayHealth health = healthByUplink.computeIfAbsent(network.label(), GatewayHealth::new);
+    GatewayHealth health =
+        healthByUplink.computeIfAbsent(uplinkOf(network), _ -> new GatewayHealth(network.label()));
     health.review(
         Set.copyOf(network.switches()),
         key -> SwitchFitness.of(key, now),
@@ -97,6 +98,11 @@ public final class GatewayFailover {
             configuration
                 .peek(machine -> patch(machine, network, down))
                 .thenCompose(command -> changes.submit(task, command)));
+  }
+
+  /** Networks that share an uplink may list different switches, so each is judged alone. */
+  private static String uplinkOf(ExternalNetwork network) {
+    return network.name() + " " + network.label();
   }
 
   private static Command patch(ConfigMachine machine, ExternalNetwork network, List<Integer> down) {

@@ -17,7 +17,6 @@ import dev.tern.universal.DatapathType;
 import dev.tern.universal.Seat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -50,12 +49,16 @@ record DatapathRoutes(Configuration configuration, Installs installs, Workers wo
                 switches.add(all.next());
               }
               boolean more = all.hasNext();
-              Map<Long, String> networks = new HashMap<>();
+              Map<Long, List<ExternalNetwork>> networks = new HashMap<>();
               catalog
                   .list(call.access(), Kind.EXTERNAL_NETWORK, "", null)
                   .forEachRemaining(
                       each ->
-                          networks.put(Seat.mark(((ExternalNetwork) each).label()), each.name()));
+                          networks
+                              .computeIfAbsent(
+                                  Seat.mark(((ExternalNetwork) each).label()),
+                                  _ -> new ArrayList<>())
+                              .add((ExternalNetwork) each));
               var reports = new CompletableFuture<Map<Integer, SeatReport>>();
               installs.datapathsOf(
                   IntArrayList.toList(switches.stream().mapToInt(Resource::key)),
@@ -69,7 +72,7 @@ record DatapathRoutes(Configuration configuration, Installs installs, Workers wo
   private static Response page(
       List<Resource> switches,
       Map<Integer, SeatReport> reports,
-      Map<Long, String> networks,
+      Map<Long, List<ExternalNetwork>> networks,
       boolean more) {
     return Responses.object(
         json -> {
@@ -95,17 +98,22 @@ record DatapathRoutes(Configuration configuration, Installs installs, Workers wo
         });
   }
 
+  /** An uplink that adds a tag of its own serves no network with a VLAN. */
   private static void writeUplinks(
-      JsonGenerator json, Map<Long, Boolean> uplinks, Map<Long, String> networks) {
+      JsonGenerator json, Map<Long, Boolean> uplinks, Map<Long, List<ExternalNetwork>> networks) {
     json.writeArrayPropertyStart("uplinks");
-    uplinks.keySet().stream()
-        .filter(networks::containsKey)
-        .sorted(Comparator.comparing(networks::get))
+    uplinks.entrySet().stream()
+        .flatMap(
+            uplink ->
+                networks.getOrDefault(uplink.getKey(), List.of()).stream()
+                    .filter(network -> network.vlan() == 0 || uplink.getValue())
+                    .map(network -> Map.entry(network.name(), uplink.getValue())))
+        .sorted(Map.Entry.comparingByKey())
         .forEach(
-            mark ->
+            served ->
                 json.writeStartObject()
-                    .writeStringProperty("external_network", networks.get(mark))
-                    .writeBooleanProperty("plain", Boolean.TRUE.equals(uplinks.get(mark)))
+                    .writeStringProperty("external_network", served.getKey())
+                    .writeBooleanProperty("plain", served.getValue())
                     .writeEndObject());
     json.writeEndArray();
   }

@@ -69,7 +69,9 @@ class PilotTest {
             List.of(),
             null,
             List.of(),
-            null));
+            null,
+            "out",
+            0));
   }
 
   private void beginOnRelease070() {

@@ -82,12 +82,18 @@ record Advertisement(long mac, Lease6 lease, int mtu) {
     out.writeByte(lease.advertised() ? USE_DHCP : 0);
     out.writeShort(lease.advertised() && lease.routed() ? VALID_SECONDS : 0);
     out.writeInt(REACHABLE_MILLIS).writeInt(0).writeShort(MTU).writeShort(0).writeInt(mtu);
-    Discovery.withMac(out, Discovery.SENDERS_MAC, Discovery.ROUTER.mac());
+    Bits physical = lease.physicalRouter();
+    if (physical == null) { // The guest must ask a physical router itself for its MAC.
+      Discovery.withMac(out, Discovery.SENDERS_MAC, Discovery.ROUTER.mac());
+    }
     former.forEach(prefix -> write(out, prefix, 0, 0));
     if (lease.advertised()) {
       write(out, prefix(), VALID_SECONDS, preferSlaac ? PREFERRED_SECONDS : 0);
     }
-    return Discovery.frame(Discovery.ROUTER, to, out);
+    return Discovery.frame(
+        physical == null ? Discovery.ROUTER : new Packet6.End(Headers.GATEWAY_MAC, physical),
+        to,
+        out);
   }
 
   private static void write(ByteBuf out, Prefix prefix, int valid, int preferred) {

@@ -204,7 +204,8 @@ final class Advertiser {
       Told before = lost.remove(guest);
       if (before != null) {
         Advertisement last = before.latest;
-        var none = new Lease6(last.lease().ip(), false, false, false);
+        var none =
+            new Lease6(last.lease().ip(), false, false, false, last.lease().physicalRouter());
         before.change(new Advertisement(last.mac(), none, last.mtu()), now);
         told.put(guest, before);
       }

@@ -124,11 +124,10 @@ final class NextHops {
     }
     Wanted waiting = wanted.get(hop);
     if (waiting == null) {
-      ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
-      var sender =
-          new OutsideAddresses.Address(
-              hop.mark(), frame.getInt(Headers.IP_SOURCE), Headers.mac(frame, Headers.SOURCE_MAC));
-      out.toInterface(hop.mark(), hop.question(Headers.BROADCAST, sender));
+      // An outside MAC ends in its address. A packet that is only routed has another source.
+      long mac = Headers.mac(Unpooled.wrappedBuffer(packet.frame()), Headers.SOURCE_MAC);
+      var sender = new OutsideAddresses.Address(hop.mark(), (int) mac, mac);
+      out.toSegment(hop.mark(), hop.question(Headers.BROADCAST, sender));
       waiting = new Wanted(now, new ArrayList<>());
       wanted.put(hop, waiting);
       if (wanted.size() > MOST_WANTED) {
@@ -199,7 +198,7 @@ final class NextHops {
     for (Hop hop : addresses.routers()) {
       OutsideAddresses.Address own = addresses.near(hop);
       if (own != null && isRouter(hop) && !known.containsKey(hop)) {
-        out.toInterface(hop.mark(), hop.question(Headers.BROADCAST, own));
+        out.toSegment(hop.mark(), hop.question(Headers.BROADCAST, own));
       }
     }
   }
@@ -213,7 +212,7 @@ final class NextHops {
     }
     boolean missed = now - neighbour.heardAt > REFRESH_MILLIS * 3 / 2;
     if (isRouter(hop) || used.test(hop)) {
-      out.toInterface(hop.mark(), hop.question(missed ? Headers.BROADCAST : neighbour.mac, own));
+      out.toSegment(hop.mark(), hop.question(missed ? Headers.BROADCAST : neighbour.mac, own));
     }
     return true;
   }

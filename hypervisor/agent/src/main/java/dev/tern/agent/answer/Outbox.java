@@ -47,6 +47,16 @@ record Outbox(ByteBuf bytes) {
     send(List.of(Action.set(InterfaceMap.MARK, mark), Action.resubmit(InterfaceMap.TO)), frame);
   }
 
+  /** Sends ARP or neighbour discovery on an uplink, unless it is for a port of this switch. */
+  void toSegment(long mark, byte[] frame) {
+    send(
+        List.of(
+            Action.set(InterfaceMap.MARK, mark),
+            Action.resubmit(Question.SEGMENT_LINK),
+            Action.resubmit(InterfaceMap.TO)),
+        frame);
+  }
+
   /** Hands a frame to the rules, with the registers of the packet that it takes the place of. */
   void resume(PacketIn asked, Question as, byte[] frame) {
     send(resuming(asked, as, List.of()), frame);

@@ -7,6 +7,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.ClaimFrames;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
+import dev.tern.universal.Vlans;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class OutsideAddresses {
   /** An address on the uplink with this mark. */
   record Address(long mark, int ip, long mac) {
+    /** The same for every VLAN of its uplink. */
+    long uplink() {
+      return Vlans.shared(mark);
+    }
+
     byte[] ask(long to, int target) {
       return Headers.arpRequest(to, mac, ip, target);
     }
@@ -45,8 +51,6 @@ final class OutsideAddresses {
   /** Those that the rules give it, with any that it has yielded. */
   private Set<Address> ruled = Set.of();
 
-  private Set<Long> marks = Set.of();
-
   /** One address of each range. */
   private Map<Hop, Address> byRouter = Map.of();
 
@@ -56,7 +60,9 @@ final class OutsideAddresses {
   /** One address of each range, and one of those routers' for each such router. */
   private Map<Hop, Address> askers = Map.of();
 
+  /** By {@link Address#uplink}, as is the next. */
   private Map<Long, InterfaceMap.Entry> interfaces = Map.of();
+
   private Set<Long> mapped = Set.of();
 
   /** Those that came while their uplink had no interface. */
@@ -75,6 +81,12 @@ final class OutsideAddresses {
         .filter(each -> each.getKey().isBeside(host))
         .map(Map.Entry::getValue)
         .min(Comparator.comparingLong(address -> Integer.toUnsignedLong(address.ip ^ host.ip())))
+        // A router on a provider network has no prefix here, and asks from its MAC alone.
+        .or(
+            () ->
+                held.stream()
+                    .filter(each -> host.ip6() != null && each.mark == host.mark())
+                    .findAny())
         .orElse(null);
   }
 
@@ -134,12 +146,11 @@ final class OutsideAddresses {
           .forEach(address -> byRouter.put(Hop.v4(address.mark, (int) rule.cookie()), address));
     }
     chooseAskers();
-    marks = held.stream().map(Address::mark).collect(Collectors.toSet());
-    uplinks.accept(marks);
+    uplinks.accept(held.stream().map(Address::mark).collect(Collectors.toSet()));
     for (Address address : Stream.concat(before.stream(), held.stream()).toList()) {
       if (before.contains(address) != held.contains(address)) {
         startCalling(address, now);
-        if (!mapped.contains(address.mark)) {
+        if (!mapped.contains(address.uplink())) {
           unannounced.add(address);
         }
       }
@@ -166,18 +177,18 @@ final class OutsideAddresses {
   void mapHas(List<EncodedRule> rules, long now) {
     Map<Long, InterfaceMap.Entry> before = interfaces;
     interfaces = new HashMap<>(before);
-    interfaces.keySet().retainAll(marks);
+    interfaces.keySet().retainAll(held.stream().map(Address::uplink).collect(Collectors.toSet()));
     mapped = new HashSet<>();
     for (EncodedRule rule : rules) {
       InterfaceMap.Entry entry = InterfaceMap.Entry.of(rule);
       if (entry != null) {
-        interfaces.put(entry.mark(), entry);
-        mapped.add(entry.mark());
+        interfaces.put(Vlans.shared(entry.mark()), entry);
+        mapped.add(Vlans.shared(entry.mark()));
       }
     }
     for (Address address : held) {
-      boolean owed = mapped.contains(address.mark) && unannounced.remove(address);
-      if (owed || !Objects.equals(before.get(address.mark), interfaces.get(address.mark))) {
+      boolean owed = mapped.contains(address.uplink()) && unannounced.remove(address);
+      if (owed || !Objects.equals(before.get(address.uplink()), interfaces.get(address.uplink()))) {
         startCalling(address, now);
       }
     }

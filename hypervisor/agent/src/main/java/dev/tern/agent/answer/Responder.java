@@ -35,7 +35,8 @@ public final class Responder implements Runnable {
   private final ClaimSignatures signatures;
 
   /**
-   * The listener is told the marks of the uplinks that the switch has outside addresses on.
+   * The listener is told the marks of the uplinks that the switch has outside addresses or ports
+   * on.
    *
    * @param guestsMapped whether a guest that is plugged in can be reached yet
    * @param onKernel whether the bridge is known to use the kernel's datapath
@@ -74,7 +75,8 @@ public final class Responder implements Runnable {
     PathMtu.register(handlers);
     BalancedPackets.register(handlers);
     QuotedPackets.register(handlers);
-    GatewayAnswers.register(handlers, onKernel, signatures, uplinks, ovs);
+    GatewayAnswers.register(
+        handlers, onKernel, signatures, new NeededUplinks(handlers, uplinks)::addressesNeed, ovs);
     AssociationTracker.register(handlers, onKernel);
     SharingAnswers.register(handlers, sharers, ovs, claims);
     return handlers;

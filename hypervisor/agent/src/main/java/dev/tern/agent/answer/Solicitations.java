@@ -2,6 +2,7 @@ package dev.tern.agent.answer;
 
 import dev.tern.openflow.Bits;
 import dev.tern.openflow.PacketIn;
+import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Lease6;
 import dev.tern.universal.Question;
 import java.util.List;
@@ -19,7 +20,11 @@ final class Solicitations {
         Question.SOLICITED,
         (packet, now) -> {
           byte[] answer = answer(packet, said -> advertiser.answered(packet, said, now));
-          handlers.out.reply(packet, answer);
+          if (answer != null && packet.note().length == 1) {
+            handlers.out.toSegment(packet.fields().value(InterfaceMap.MARK), answer);
+          } else {
+            handlers.out.reply(packet, answer);
+          }
           if (answer != null) {
             noteHabits(packet, advertiser);
           }

@@ -10,7 +10,7 @@ import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
-import dev.tern.universal.Seat;
+import dev.tern.universal.Vlans;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -25,14 +25,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param label that of the port's interface, or of the address's uplink
  * @param ip 0 for a port
+ * @param vlan that of the address, or 0
  * @param prefix a public one of IPv6, which stands in for the address
  */
-record Account(boolean sent, int ip, String label, @Nullable Prefix prefix) {
+record Account(boolean sent, int ip, String label, @Nullable Prefix prefix, int vlan) {
+  Account(boolean sent, int ip, String label, @Nullable Prefix prefix) {
+    this(sent, ip, label, prefix, 0);
+  }
+
   /** With its router, so that no other tenant's forgeries count. */
   record Prefix(long high, long router) {}
 
   /** Tells these rules from the others of their table. */
   static final int PRIORITY = 1;
+
+  /** In the note. No label has it. */
+  private static final String BEFORE_VLAN = "\n";
 
   static Stream<Account> bothWays(String label, int ip) {
     return Stream.of(true, false).map(sent -> new Account(sent, ip, label, null));
@@ -41,7 +49,9 @@ record Account(boolean sent, int ip, String label, @Nullable Prefix prefix) {
   /** For a rule of {@link Question#OUTSIDE} or {@link Question#PREFIXES}. */
   static Stream<Account> bothWays(String label, Rule rule) {
     if (rule.table() == Question.OUTSIDE) {
-      return bothWays(label, (int) rule.match().value(Question.ADDRESS.field()));
+      int ip = (int) rule.match().value(Question.ADDRESS.field());
+      int vlan = Vlans.in(rule.match().value(InterfaceMap.MARK));
+      return Stream.of(true, false).map(sent -> new Account(sent, ip, label, null, vlan));
     }
     var prefix =
         new Prefix(
@@ -57,7 +67,7 @@ record Account(boolean sent, int ip, String label, @Nullable Prefix prefix) {
             .with(Question.ADDRESS, Integer.toUnsignedLong(ip));
     ByteBuf note = Unpooled.buffer().writeBoolean(sent).writeInt(ip);
     if (prefix == null) {
-      match = match.with(InterfaceMap.MARK, Seat.mark(label));
+      match = match.with(InterfaceMap.MARK, Vlans.mark(label, vlan));
     } else {
       note.writeLong(prefix.high);
       match =
@@ -69,7 +79,7 @@ record Account(boolean sent, int ip, String label, @Nullable Prefix prefix) {
                   new Bits(prefix.high, 0),
                   Bits.prefix(Long.SIZE));
     }
-    note.writeCharSequence(label, UTF_8);
+    note.writeCharSequence(vlan == 0 ? label : label + BEFORE_VLAN + vlan, UTF_8);
     return Rule.of(Question.QUIET, PRIORITY, match, Action.Note.of(ByteBufUtil.getBytes(note)))
         .encode();
   }
@@ -80,7 +90,9 @@ record Account(boolean sent, int ip, String label, @Nullable Prefix prefix) {
     boolean sent = note.readBoolean();
     int ip = note.readInt();
     Prefix prefix = ip == (int) Question.HOP6 ? new Prefix(note.readLong(), 0) : null;
-    return new Account(sent, ip, note.toString(UTF_8).replace("\0", ""), prefix);
+    String[] where = note.toString(UTF_8).replace("\0", "").split(BEFORE_VLAN, 2);
+    return new Account(
+        sent, ip, where[0], prefix, where.length == 1 ? 0 : Integer.parseInt(where[1]));
   }
 
   String address() {

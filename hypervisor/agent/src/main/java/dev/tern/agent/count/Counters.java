@@ -16,6 +16,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
+import dev.tern.universal.Vlans;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -124,7 +125,7 @@ public final class Counters implements Runnable {
 
   private Stream<Account> needed() {
     Map<Long, String> labels = new HashMap<>();
-    interfaces.forEach(row -> labels.put(row.mark(), row.label()));
+    interfaces.forEach(row -> labels.put(Vlans.shared(row.mark()), row.label()));
     labels.remove(Seat.UNMARKED);
     return Stream.concat(
         labels.values().stream()
@@ -134,7 +135,8 @@ public final class Counters implements Runnable {
             .flatMap(List::stream)
             .flatMap(
                 rule ->
-                    Stream.ofNullable(labels.get(rule.match().value(InterfaceMap.MARK)))
+                    Stream.ofNullable(
+                            labels.get(Vlans.shared(rule.match().value(InterfaceMap.MARK))))
                         .flatMap(label -> Account.bothWays(label, rule))));
   }
 

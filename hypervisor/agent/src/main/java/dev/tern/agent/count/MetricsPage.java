@@ -123,9 +123,13 @@ final class MetricsPage {
 
   private static Labels labels(Account account) {
     String label = account.label();
+    String uplink = label.substring(label.indexOf('/') + 1);
     return account.ip() == 0
         ? Labels.of("iface_id", label)
         : Labels.of(
-            "external_network", label.substring(label.indexOf('/') + 1), "ip", account.address());
+            "external_network",
+            account.vlan() == 0 ? uplink : uplink + ":" + account.vlan(),
+            "ip",
+            account.address());
   }
 }

@@ -13,6 +13,7 @@ import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.DatapathType;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
+import dev.tern.universal.Vlans;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -223,7 +224,12 @@ public final class Binder implements Runnable {
       entries = Set.of();
       rules.add(SavedRulesLatch.BOLT);
     }
-    rules.addAll(reading == null ? view.uplinks() : uplinksOf(reading));
+    for (EncodedRule uplink : reading == null ? view.uplinks() : uplinksOf(reading)) {
+      rules.add(uplink);
+      if (InterfaceMap.isPlain(uplink)) { // Any other would tag its frames twice.
+        rules.addAll(Vlans.rules(InterfaceMap.uplinkIn(uplink)));
+      }
+    }
     rules.addAll(entryRules.of(entries, held, view, reading));
     int type =
         reading == null ? DatapathType.UNKNOWN : DatapathType.of(reading.bridge().datapathType());

@@ -4,6 +4,7 @@ import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Interface;
 import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.universal.AgentReport;
+import dev.tern.universal.Vlans;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +41,10 @@ public final class Uplinks implements Upkeep.Chore {
     listener = next;
   }
 
-  /** The marks of the uplinks on which the switch has outside addresses. Any thread may tell. */
+  /**
+   * The marks of the uplinks on which the switch has outside addresses or ports. Any thread may
+   * tell.
+   */
   public void needed(Set<Long> marks) {
     needed = Set.copyOf(marks);
     listener.run();
@@ -72,10 +76,23 @@ public final class Uplinks implements Upkeep.Chore {
             .limit(MOST_LISTED)
             .collect(Collectors.toSet());
     missing.keep(out);
-    if (out.isEmpty()) {
-      return null;
+    List<String> complaints = new ArrayList<>();
+    if (!out.isEmpty()) {
+      complaints.add(AgentReport.outOfService(out));
     }
-    List<String> complaints = new ArrayList<>(List.of(AgentReport.outOfService(out)));
+    Set<Long> forVlans =
+        needed.stream().filter(Vlans::isOne).map(Vlans::shared).collect(Collectors.toSet());
+    rows.stream()
+        .filter(row -> row.tagged() && forVlans.contains(Vlans.shared(row.mark())))
+        .limit(MOST_NAMED)
+        .map(
+            row ->
+                "its %s adds a tag of its own, and so serves no network that has a vlan"
+                    .formatted(row.label()))
+        .forEach(complaints::add);
+    if (out.isEmpty()) {
+      return complaints.isEmpty() ? null : String.join("; ", complaints);
+    }
     var labels = new TreeSet<>(dead.stream().map(Interface::deadUplink).toList());
     labels.stream().limit(MOST_NAMED).map(AgentReport::noLink).forEach(complaints::add);
     if (labels.size() > MOST_NAMED) {
@@ -84,7 +101,8 @@ public final class Uplinks implements Upkeep.Chore {
     Set<String> absent = new HashSet<>(wanted);
     absent.removeAll(codes(rows.stream()));
     if (!absent.isEmpty()) {
-      complaints.add("it is a gateway of an external network for which it has no uplink");
+      complaints.add(
+          "it is a gateway of an external network, or has ports on one, for which it has no uplink");
     }
     return String.join("; ", complaints);
   }

@@ -10,6 +10,7 @@ import dev.tern.openflow.ExpiringNote;
 import dev.tern.universal.AgentReport;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Seat;
+import dev.tern.universal.Vlans;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,34 @@ class UplinksTest {
     assertThat(requireNonNull(AgentReport.in(reason)).complaints())
         .startsWith("its uplink/vlan-0 has no link")
         .endsWith("1000 uplinks in all have no link");
+  }
+
+  @Test
+  void aVlanDeviceIsTroubleOnlyWhereAVlanNeedsIt() {
+    Uplinks uplinks = agent();
+    List<Interface> rows =
+        List.of(
+            new Interface(
+                LABEL,
+                "",
+                "",
+                Map.of(),
+                Seat.mark(LABEL),
+                "",
+                1,
+                0,
+                1,
+                "",
+                LABEL,
+                false,
+                false,
+                true));
+    uplinks.needed(Set.of(Seat.mark(LABEL)));
+    assertThat(uplinks.tend(bridge(rows))).isNull();
+
+    uplinks.needed(Set.of(Vlans.mark(LABEL, 100)));
+    assertThat(reason(uplinks, rows)).contains("its uplink/public adds a tag of its own");
+    assertThat(uplinks.tend(bridge(List.of(row(LABEL, false))))).isNull();
   }
 
   @Test

@@ -27,6 +27,7 @@ public final class Packets {
 
   public static final int ETH_TYPE_IP = 0x0800;
   public static final int ETH_TYPE_ARP = 0x0806;
+  public static final int ETH_TYPE_RARP = 0x8035;
   public static final int ETH_TYPE_IP6 = 0x86dd;
   public static final int ICMP = 1;
   public static final int ICMP6 = 58;
@@ -47,6 +48,7 @@ public final class Packets {
   public static final int ECHO_REQUEST6 = 128;
   public static final int ECHO_REPLY6 = 129;
   public static final int NEIGHBOUR_SOLICITATION = 135;
+  public static final int NEIGHBOUR_ADVERTISEMENT = 136;
 
   /** The hop limit of neighbour discovery, which shows that no router has passed the packet on. */
   public static final int ON_LINK_TTL = 255;

@@ -19,7 +19,7 @@ import java.util.List;
  * dropped.
  */
 public enum Table {
-  ENTER(0, "Drops tagged frames; asks the agent's table whose interface the packet came from"),
+  ENTER(0, "Asks the agent's table whose interface the packet came from"),
   ADMIT(1, "Lets in a port's own MAC and IP, and tunnel traffic; loads the network"),
   LEASE(2, "Begins to serve a DHCP request"),
   DHCP(3, "Hands the request to the agent, with the port's lease"),
@@ -157,6 +157,13 @@ public enum Table {
       PrefixTables.INSIDE,
       "Finds the router's subnet that has the source of a packet from outside"),
   FIRST_TO_LEAVE(128, "Drops a first fragment that leaves for the tunnels' port"),
+  FROM_SEGMENT(
+      Question.FROM_SEGMENT, "Finds the port or router that a packet on a physical segment is for"),
+  STRANGER(130, "Lets in what came from there, unless its source is a port's"),
+  TO_SEGMENT(131, "Sends a packet to a physical segment"),
+  SEGMENT_LINK(
+      Question.SEGMENT_LINK,
+      "Passes ARP and neighbour discovery from there to their port, and a moved guest's RARP there"),
   FROM_INTERFACE(InterfaceMap.FROM, "The agent's. Loads the mark of an interface's label"),
   TO_INTERFACE(InterfaceMap.TO, "The agent's. Sends the packet to the interface with the mark"),
   NEIGHBOURS(Question.NEIGHBOURS, "The agent's. Loads the MAC of an address behind an uplink"),

@@ -51,6 +51,13 @@ public final class Tracking {
   public static final List<Action> AS_IF_NEW =
       List.of(Action.CT_CLEAR, LEFT.set(NO_PORT), LEFT.copyTo(MatchField.IN_PORT));
 
+  /**
+   * The same for a frame that has not been tracked, and whose {@link Register#LABEL_MARK} is
+   * loaded.
+   */
+  public static final List<Action> FROM_NO_PORT =
+      List.of(Register.RIGHT.set(NO_PORT), Register.RIGHT.copyTo(MatchField.IN_PORT));
+
   public static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
 
   /**

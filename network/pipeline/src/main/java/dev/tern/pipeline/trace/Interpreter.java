@@ -1,5 +1,6 @@
 package dev.tern.pipeline.trace;
 
+import dev.tern.model.Network;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.openflow.Action;
@@ -16,14 +17,17 @@ import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import dev.tern.universal.ServedPort;
+import dev.tern.universal.Vlans;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +57,10 @@ final class Interpreter {
 
   private final TrackedFlows tracker = new TrackedFlows();
   private final Map<Long, Integer> switchOfTunnelIp = new HashMap<>();
+
+  /** The marks of the provider networks. */
+  private final Set<Long> segments = new HashSet<>();
+
   private final Deque<Bits> stack = new ArrayDeque<>();
   private List<Visit> visits = new ArrayList<>();
   private @Nullable Exit exit;
@@ -64,6 +72,9 @@ final class Interpreter {
             .filter(each -> !(each instanceof Port port && dormant.add(port)))
             .toList());
     for (Resource resource : resources) {
+      if (resource instanceof Network network && network.segment() != null) {
+        segments.add(Vlans.mark(network.segment().label(), network.segment().vlan()));
+      }
       resource
           .bindings()
           .forEach(
@@ -103,7 +114,9 @@ final class Interpreter {
       packet.set(Association.UNREAD, 0);
     } else if (table == InterfaceMap.TO && packet.get(InterfaceMap.MARK) == ServedPort.MARK) {
       exit = new Exit(switchKey, SERVICES, packet.copy());
-    } else if (table == InterfaceMap.TO && packet.get(Register.LEAVING) == 1) {
+    } else if (table == InterfaceMap.TO
+        && (packet.get(Register.LEAVING) == 1
+            || segments.contains(packet.get(InterfaceMap.MARK)))) {
       exit = new Exit(switchKey, UPLINK, packet.copy());
     }
     for (Seat seat : rules.seatsOn(switchKey)) {

@@ -3,6 +3,7 @@ package dev.tern.pipeline.trace;
 import dev.tern.model.FloatingIp;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
+import dev.tern.model.Network;
 import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -40,6 +41,20 @@ record Names(Collection<? extends Resource> resources) {
         .findFirst()
         .map(OutsideAddress::of)
         .orElse(null);
+  }
+
+  /** Whether a router meets a provider network's machines at this seat. */
+  boolean isRoutersSeat(int switchKey, int seat) {
+    return resources.stream()
+        .filter(Subnet.class::isInstance)
+        .flatMap(subnet -> subnet.bindings().stream())
+        .anyMatch(at -> at.switchKey() == switchKey && at.seat() == seat);
+  }
+
+  boolean isProvider(int network) {
+    return resources.stream()
+        .anyMatch(
+            each -> each instanceof Network it && it.key() == network && it.segment() != null);
   }
 
   Port portAt(int switchKey, int seat) {

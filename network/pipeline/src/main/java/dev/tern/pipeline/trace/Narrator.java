@@ -89,12 +89,19 @@ final class Narrator {
       case LISTENER -> "no load balancer listens for " + describe(packet);
       case GATEWAY, PING -> router(packet) + " answers only pings";
       case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
-      case SHARED -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;
+      case SHARED ->
+          resolving(packet) && !names.isProvider(packet.get(Register.NETWORK))
+              ? NOBODY + address(packet) + on(packet)
+              : null;
       case LOCATE -> NOBODY + mac(packet.get(MatchField.ETH_DST)) + on(packet);
       case ENTRANCE -> address(packet) + " leads to a subnet with no way out to that network";
       case INWARD -> "only replies come in at the address of " + router(packet);
       case SOURCE ->
           address(packet) + " lies inside " + router(packet) + ", and cannot come from outside";
+      case STRANGER ->
+          packet.get(Register.SEAT) == 0
+              ? null // An empty slot of a shared address.
+              : packet.source() + " belongs to a port, and cannot come from the physical segment";
       case VERDICT, ECHO -> refusal(visit);
       default -> null;
     };
@@ -115,7 +122,7 @@ final class Narrator {
   private @Nullable String dropRule(Visit visit) {
     return switch (visit.table()) {
       case NEXT_HOP -> visit.packet().destination() + " is never sent outside";
-      case TRANSLATED ->
+      case TRANSLATED, TO_SEGMENT ->
           visit.packet().get(MatchField.UDP_DST) == Packets.GENEVE
               ? "nothing is sent outside to UDP port " + Packets.GENEVE + ", which tunnels use"
               : null;
@@ -190,7 +197,10 @@ final class Narrator {
           visit.entry() == null
               ? null
               : "it has drawn itself, so it sees the balancer's address and needs no ingress rule";
-      case FILTER, PING -> filtered ? null : Names.of(filteredPort(visit)) + " is not filtered";
+      case FILTER, PING ->
+          filtered || names.isRoutersSeat(visit.switchKey(), packet.get(Register.SEAT))
+              ? null
+              : Names.of(filteredPort(visit)) + " is not filtered";
       case ROLE ->
           filtered && packet.get(Register.UNKNOWN) == 0
               ? Names.of(filteredPort(visit))

@@ -4,6 +4,7 @@ import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.IpAddress;
 import dev.tern.model.OutsideAddress;
+import dev.tern.model.PhysicalSegment;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
@@ -17,8 +18,8 @@ import dev.tern.pipeline.trace.Interpreter.Walk;
 import dev.tern.pipeline.trace.Trace.Step;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
-import dev.tern.universal.Seat;
 import dev.tern.universal.ServedPort;
+import dev.tern.universal.Vlans;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 /** Traces one packet, with the ARP request before it and the reply after it. */
 public final class Tracer {
   private static final int REPLY_TTL = 64;
+
+  /** Stands for any machine on a physical segment, each of which is taken to answer. */
+  private static final long PHYSICAL_MAC = 2;
+
   private static final Set<Table> ARITHMETIC = Set.of(Table.COMPARE, Table.NARROWER, Table.UNARY);
   private static final Cidr MULTICAST = new Cidr(0xe000_0000, 4);
 
@@ -69,8 +74,13 @@ public final class Tracer {
   private Trace fromOutside(Probe probe) {
     Port port = probe.from();
     var story = new Story();
+    PhysicalSegment segment = port.segment();
     boolean ipv6 = probe.sourceIp().isV6();
     Subnet subnet = names.subnetOf(port);
+    if (segment != null
+        && (ipv6 || subnet.cidr().contains(probe.sourceIp()) || names.floatingIpOf(port) == null)) {
+      return story.fromSegment(probe, segment);
+    }
     Subnet.Outside outside = subnet.outside();
     if (ipv6 && outside == null) {
       story.fail("the cidr6 of " + Names.of(subnet) + " is not routed outside");
@@ -90,7 +100,7 @@ public final class Tracer {
     Packet packet =
         Packet.ip(probe, Packets.BROADCAST)
             .between(probe.sourceIp(), called)
-            .set(InterfaceMap.MARK, Seat.mark(outsideAddress.label()));
+            .set(InterfaceMap.MARK, Vlans.mark(outsideAddress.label(), outsideAddress.vlan()));
     return story.end(
         port,
         packet,
@@ -119,10 +129,14 @@ public final class Tracer {
         : story.end(from, Packet.ip(probe, nextHop.getAsLong()));
   }
 
-  private static IpAddress nextHop6(Subnet subnet, IpAddress target) {
+  private static IpAddress nextHop6(Port from, Subnet subnet, IpAddress target) {
     boolean near =
         Objects.requireNonNull(subnet.cidr6()).contains(target) || Cidr.LINK_LOCAL.contains(target);
-    return near ? target : Cidr.LINK_LOCAL.host(Subnet.GATEWAY_ID);
+    IpAddress physical =
+        from.segment() == null || subnet.routed() ? null : from.segment().linkLocalRouter();
+    return near
+        ? target
+        : Objects.requireNonNullElse(physical, Cidr.LINK_LOCAL.host(Subnet.GATEWAY_ID));
   }
 
   /** By the routes that a guest gets with its lease. */
@@ -161,9 +175,28 @@ public final class Tracer {
       return end(from, packet, follow(from, packet));
     }
 
+    Trace fromSegment(Probe probe, PhysicalSegment segment) {
+      Port port = probe.from();
+      Port.Binding at = port.binding();
+      if (at == null || !port.enabled()) {
+        fail(Names.of(port) + (at == null ? " is not plugged in" : " is disabled"));
+        return dropped();
+      }
+      IpAddress called = probe.sourceIp().isV6() ? probe.destinationIp() : IpAddress.v4(port.ip());
+      Packet packet =
+          Packet.ip(probe, port.mac())
+              .between(probe.sourceIp(), called)
+              .set(MatchField.ETH_SRC, PHYSICAL_MAC)
+              .set(InterfaceMap.MARK, Vlans.mark(segment.label(), segment.vlan()));
+      return end(port, packet, follow(port, at.switchKey(), Interpreter.UPLINK, packet));
+    }
+
     Trace end(Port from, Packet packet, @Nullable Exit exit) {
       if (exit == null) {
         return dropped();
+      }
+      if (exit.seat() == Interpreter.UPLINK && packet.asks()) {
+        return new Trace(Trace.DELIVERED, null, "it is asked on the physical segment", steps, null);
       }
       if (exit.packet().get(Register.QUESTION) == Question.SOLICITED.code()) {
         return solicited(from, exit.packet());
@@ -217,11 +250,14 @@ public final class Tracer {
     OptionalLong askForNextHop(Port from, IpAddress target) {
       Subnet subnet = names.subnetOf(from);
       IpAddress nextHop =
-          target.isV6() ? nextHop6(subnet, target) : IpAddress.v4(nextHop(subnet, target.toInt()));
+          target.isV6()
+              ? nextHop6(from, subnet, target)
+              : IpAddress.v4(nextHop(subnet, target.toInt()));
       IpAddress own = Objects.requireNonNull(from.address(target.family()));
       Exit answer = follow(from, Packet.asking(from.mac(), own, nextHop));
       if (answer != null) {
-        return OptionalLong.of(answer.packet().get(Question.MAC));
+        return OptionalLong.of(
+            answer.seat() == Interpreter.UPLINK ? PHYSICAL_MAC : answer.packet().get(Question.MAC));
       }
       if (from.enabled()
           && from.binding() != null
@@ -231,9 +267,12 @@ public final class Tracer {
       return OptionalLong.empty();
     }
 
-    /** A balanced request comes from the gateway's MAC, even if its client is a neighbour. */
+    /**
+     * A balanced request comes from the gateway's MAC, even if its client is a neighbour. So does a
+     * physical machine's.
+     */
     private Trace reply(Port from, Packet packet, boolean balanced) {
-      if (balanced) {
+      if (balanced || from.segment() != null) {
         var asking = new Story();
         OptionalLong nextHop = asking.askForNextHop(from, packet.destination());
         if (nextHop.isEmpty()) {

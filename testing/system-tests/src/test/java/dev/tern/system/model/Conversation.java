@@ -123,7 +123,7 @@ final class Conversation {
         switch (client) {
           case Party.Guest guest -> Optional.of(guest.was());
           case Party.At at -> world.plugging().owner(at.plug(), world.view(at.plug().switchName()));
-          case Party.Outside _ -> Optional.empty();
+          case Party.Outside _, Party.Neighbour _ -> Optional.empty();
         };
     return formerClients.contains(port.label() + port.instance())
         || own.filter(each -> each.tenant().equals(port.tenant()) && each.era() == port.era())
@@ -240,7 +240,7 @@ final class Conversation {
     asked =
         Optional.of(
             way.packet.framed(way.answerAt.orElse(way.packet.from().mac()), way.packet.to().mac()));
-    server = way.receiver.<Party>map(Party.Guest::new).orElse(new Party.Outside());
+    server = way.end();
   }
 
   Optional<Turn> next() {

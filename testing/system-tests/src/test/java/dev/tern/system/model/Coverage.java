@@ -38,9 +38,10 @@ final class Coverage {
       }
     }
     List<String> names = dimensions.stream().flatMap(List::stream).toList();
+    List<String> leftOut = features.stream().flatMap(each -> each.refuses().stream()).toList();
     for (Feature feature : features) {
       for (String other : feature.never()) {
-        if (!names.contains(other)) {
+        if (!names.contains(other) && !leftOut.contains(other)) {
           throw new IllegalArgumentException(feature.name() + " names no feature: " + other);
         }
         missing.remove(List.of(feature.name(), other));

@@ -24,6 +24,11 @@ public interface Feature {
     return List.of();
   }
 
+  /** The features that Tern refuses beside this one, and that its runs leave out. */
+  default List<String> refuses() {
+    return List.of();
+  }
+
   /** What it must have told {@link World#note} by the end of a run. */
   default List<String> cases() {
     return List.of();

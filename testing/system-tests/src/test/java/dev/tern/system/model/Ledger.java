@@ -148,7 +148,11 @@ public final class Ledger {
     int leaving = 0;
     for (Entry entry : entries) {
       boolean leaves =
-          entry.arrivals.stream().map(Arrival::plug).anyMatch(world.plugging().uplinks()::contains);
+          entry.arrivals.stream()
+              .map(Arrival::plug)
+              .anyMatch(
+                  plug ->
+                      world.plugging().uplinks().contains(plug) || Trunks.vlanOf(plug).isPresent());
       if (batch.size() == most || (leaves && leaving == mostLeaving)) {
         sendAtOnce(List.copyOf(batch));
         batch.clear();
@@ -195,7 +199,9 @@ public final class Ledger {
   private void exchange(List<Frame> frames) {
     frames.forEach(this::noteSegment);
     var answers = new ArrayList<Frame>();
-    for (Frame frame : fabric.send(frames)) {
+    Trunks trunks = world.plugging().trunks();
+    for (Frame heard : fabric.send(frames.stream().map(trunks::tagged).toList())) {
+      Frame frame = trunks.untagged(heard);
       Optional<Entry> entry =
           world
               .features(Family.class)

@@ -162,6 +162,7 @@ final class Memory {
           way -> way.receiver.ifPresent(port -> asked.add(port.label() + port.instance())));
     }
     ways.forEach(way -> touched.addAll(way.stations));
+    touched.remove(Station.MACHINE);
     touchedUnknown |= ways.isEmpty();
   }
 
@@ -237,6 +238,10 @@ final class Memory {
     return stations.get(i).kind() == kind;
   }
 
+  private boolean isMachine(int i) {
+    return stations.get(i).equals(Station.MACHINE);
+  }
+
   /** Whether one station of each pair knows for certain who opened it. */
   boolean rolesKnown() {
     return every(i -> sure(i) || sure(i ^ 1));
@@ -263,11 +268,14 @@ final class Memory {
   /** Whether every station still knows that it passed the last packet of that end. */
   boolean passedAll(boolean reply) {
     return every(
-        i -> holds(i) && (is(i, Kind.UNFILTERED) || passed.get(reply).contains(keys.get(i))));
+        i ->
+            isMachine(i)
+                || (holds(i)
+                    && (is(i, Kind.UNFILTERED) || passed.get(reply).contains(keys.get(i)))));
   }
 
   boolean sawAll() {
-    return every(i -> witnesses.contains(keys.get(i)));
+    return every(i -> isMachine(i) || witnesses.contains(keys.get(i)));
   }
 
   /** A packet that was not promised may have passed some stations untracked. */
@@ -293,6 +301,9 @@ final class Memory {
       pin = Optional.empty();
     }
     for (int i = 0; i < keys.size(); i++) {
+      if (isMachine(i)) {
+        continue;
+      }
       Key key = keys.get(i);
       boolean receives = (i % 2 == 0) == reply;
       boolean untracked = inPieces && is(i, Kind.UNFILTERED) && key.target.isEmpty();

@@ -29,6 +29,10 @@ class PacketModelTest {
 
   @BeforeAll
   static void prepareSwitches() {
+    keepConnections(site);
+  }
+
+  static void keepConnections(Site site) {
     if (Rack.KERNEL) {
       // Under emulation a round takes longer than a tracker keeps a quiet connection.
       String keepLong =

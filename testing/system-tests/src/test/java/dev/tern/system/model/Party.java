@@ -58,6 +58,32 @@ public sealed interface Party {
     }
   }
 
+  /**
+   * A physical machine on a VLAN. Its switches have learned where its partner's MAC is.
+   *
+   * @param partner a guest of that segment, or none for the router
+   */
+  record Neighbour(int vlan, Optional<Machine> partner) implements Party {
+    /** Where routers meet the machines. */
+    public static final String GATEWAY = "hv-0";
+
+    @Override
+    public List<Plug> plugs(World world) {
+      return List.of(
+          world.plugging().trunks().plug(partner.map(world::runsOn).orElse(GATEWAY), vlan));
+    }
+
+    @Override
+    public int mtu(World world) {
+      return 1450;
+    }
+
+    @Override
+    public String toString() {
+      return "a machine on VLAN " + vlan;
+    }
+  }
+
   /** The external network is a hub: every gateway gets all that it sends. */
   record Outside() implements Party {
     @Override

@@ -49,6 +49,7 @@ public final class Plugging {
   private final Map<Plug, List<String>> unsent = new LinkedHashMap<>();
 
   private final List<Plug> uplinks = new ArrayList<>();
+  private final Trunks trunks = new Trunks();
 
   /** Each label and switch for which a hypervisor has done its work, rightly or not. */
   private Set<List<String>> provided = new HashSet<>();
@@ -74,7 +75,13 @@ public final class Plugging {
   }
 
   public Optional<String> label(Plug plug) {
-    return Optional.ofNullable(labels.get(plug));
+    return Trunks.vlanOf(plug).isPresent()
+        ? Optional.of(plug.device())
+        : Optional.ofNullable(labels.get(plug));
+  }
+
+  public Trunks trunks() {
+    return trunks;
   }
 
   public List<Plug> uplinks() {
@@ -122,11 +129,19 @@ public final class Plugging {
   }
 
   public void plugUplink(String switchName) {
+    uplinks.add(plugUplink(switchName, UPLINK));
+  }
+
+  public void plugTrunk(String switchName) {
+    trunks.add(plugUplink(switchName, "uplink/" + Trunks.PHYSICAL_NETWORK));
+  }
+
+  private Plug plugUplink(String switchName, String label) {
     var plug = new Plug(switchName, "vm" + devices++);
-    labels.put(plug, UPLINK);
-    uplinks.add(plug);
-    unsent.put(plug, List.of(Fabric.labelled(UPLINK)));
+    labels.put(plug, label);
+    unsent.put(plug, List.of(Fabric.labelled(label)));
     sendPlainly();
+    return plug;
   }
 
   /**

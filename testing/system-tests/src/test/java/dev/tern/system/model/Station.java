@@ -18,6 +18,10 @@ public record Station(
     MASQUERADE
   }
 
+  /** Any physical machine. No switch tracks or vouches for it. */
+  public static final Station MACHINE =
+      new Station("machine", "", "the wire", Kind.UNFILTERED, false);
+
   static Station of(Intent.Machine port, String switchName) {
     return new Station(
         port.label(),

@@ -41,6 +41,9 @@ public final class Traces {
       return;
     }
     JsonNode trace = ask(world, sender, packet.from(), packet.to(), query);
+    if (ways.isEmpty() && told(trace).equals("delivered") && isOnASegment(world, sender, packet)) {
+      return; // A trace takes any address there to be a machine's.
+    }
     // A trace sees one tenant, and does not know who has announced a shared address.
     boolean abroad =
         !ways.isEmpty()
@@ -66,6 +69,16 @@ public final class Traces {
       Way way = ways.stream().filter(each -> each.promised).findAny().orElseThrow();
       compareReply(world, trace.get("reply"), way, dialogue);
     }
+  }
+
+  private static boolean isOnASegment(World world, Machine sender, Packet packet) {
+    return world
+        .intent()
+        .all(sender.tenant(), "subnet")
+        .filter(subnet -> subnet.has("gateway_switch"))
+        .anyMatch(
+            subnet ->
+                Range.within(packet.to().address(), text(subnet, packet.family().field("cidr"))));
   }
 
   private static List<String> possible(List<Way> ways, Service service) {
@@ -100,7 +113,7 @@ public final class Traces {
   }
 
   private static void compareReply(World world, JsonNode trace, Way way, Dialogue dialogue) {
-    Party server = way.receiver.<Party>map(Party.Guest::new).orElse(new Party.Outside());
+    Party server = way.end();
     Packet answer =
         way.packet.answer(
             dialogue.say(true, 0).withPort(true, way.packet.body().end(false).port()));

@@ -142,6 +142,13 @@ final class Verdicts {
     }
     Verdict verdict = judge(way, reply);
     if (verdict == Verdict.FORBIDDEN
+        && reply
+        && way.neighbour.isPresent()
+        && way.stations.getFirst().arriving()) {
+      // No machine can vouch for a guest that has just moved, so its ingress rules are enough.
+      return Verdict.of(leaves(way, true, false), false);
+    }
+    if (verdict == Verdict.FORBIDDEN
         && !body.peer(way.packet).equals(way.packet.from().address())) {
       // An error from a router on the way may also pass as that router's own packet.
       return Verdict.of(Groups.letInAnything(way), false);

@@ -27,6 +27,8 @@ public final class Way {
     LEFT,
     /** It is for an outside address, which this switch may serve. */
     ENTERING,
+    /** A physical machine has sent it on a VLAN. */
+    ON_A_SEGMENT,
     /** It is for a port that holds the address of balancers. */
     BALANCING,
     /** A port has sent it, on a connection that came through a balancer. */
@@ -64,6 +66,9 @@ public final class Way {
   public int mtu = Integer.MAX_VALUE;
 
   public Optional<Machine> receiver = Optional.empty();
+
+  /** The machine that it is for, if it ends on a VLAN. */
+  public Optional<Party.Neighbour> neighbour = Optional.empty();
 
   /** The MAC at which its receiver knows its source, if that is not the frame's. */
   public Optional<String> answerAt = Optional.empty();
@@ -145,6 +150,9 @@ public final class Way {
     }
     if (world.plugging().uplinks().contains(plug)) {
       return new Way(world, Optional.empty(), plug, packet, asker).onward(Stage.ENTERING);
+    }
+    if (Trunks.vlanOf(plug).isPresent()) {
+      return new Way(world, Optional.empty(), plug, packet, asker).onward(Stage.ON_A_SEGMENT);
     }
     Optional<Machine> sender = world.admitted(plug, packet.family(), packet.from(), "IP");
     if (sender.isEmpty()) {
@@ -322,9 +330,17 @@ public final class Way {
 
   /** Where it comes out, if anything is plugged in there. */
   public Optional<Plug> exit() {
+    if (neighbour.isPresent()) {
+      return Optional.of(world.plugging().trunks().plug(at, neighbour.get().vlan()));
+    }
     return answered
         ? Optional.of(entry)
         : world.plugging().find(at, receiver.map(Machine::label).orElse(Plugging.UPLINK));
+  }
+
+  /** Who gets it. */
+  Party end() {
+    return receiver.<Party>map(Party.Guest::new).or(() -> neighbour).orElse(new Party.Outside());
   }
 
   public boolean translated() {

@@ -87,7 +87,10 @@ final class Arp implements Feature {
       entries.add(new Entry(frame, arrivals, () -> "ARP from %s for %s".formatted(from, to)));
       if (i == 0 && request && !stray && !world.lagging()) {
         JsonNode trace = Traces.ask(world, sender, from, to, "protocol=arp");
-        Traces.demand(world, trace, List.of(mac.isPresent() ? "answered" : "dropped"));
+        boolean leaves =
+            Segments.holds(world, sender) && world.admitted(plug, family, from, "ARP").isPresent();
+        Traces.demand(
+            world, trace, List.of(mac.isPresent() ? "answered" : leaves ? "delivered" : "dropped"));
       }
     }
     world.ledger().send(entries);
@@ -151,7 +154,7 @@ final class Arp implements Feature {
             : List.of());
   }
 
-  private static byte[] frame(boolean request, End from, End to) {
+  static byte[] frame(boolean request, End from, End to) {
     return new Datagram(
             request ? Datagram.Kind.ARP_REQUEST : Datagram.Kind.ARP_REPLY,
             new Datagram.End(from.mac(), from.address(), 0),

@@ -43,6 +43,7 @@ final class Estates implements Feature {
   public void furnish(World world) {
     for (String tenant : TENANTS) {
       var ops = new ArrayList<>(networks(tenant));
+      world.features(Segments.class).forEach(_ -> ops.add(Segments.join(tenant)));
       ops.add(
           op("put", "security_group", tenant, Witnesses.GROUP, "'rules':[" + Witnesses.RULE + "]"));
       for (String name : GUESTS) {

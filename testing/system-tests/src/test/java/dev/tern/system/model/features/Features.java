@@ -3,6 +3,7 @@ package dev.tern.system.model.features;
 import dev.tern.system.model.Feature;
 import dev.tern.system.model.Intent.Machine;
 import dev.tern.system.model.World;
+import java.util.ArrayList;
 import java.util.List;
 
 /** All that the model knows. They furnish, settle and are offered a packet in this order. */
@@ -77,6 +78,23 @@ public final class Features {
         new Restart(),
         new AbsentAgent(),
         new Lag());
+  }
+
+  /** The same, with each estate's network {@code a} on a VLAN. */
+  public static List<Feature> onProviderNetworks() {
+    var segments = new Segments();
+    var features = new ArrayList<Feature>();
+    for (Feature each : all()) {
+      if (each instanceof Estates) {
+        features.add(segments);
+      } else if (each instanceof Switched) {
+        features.addAll(List.of(new Machines(), new AttachedRouter()));
+      }
+      if (!segments.refuses().contains(each.name())) {
+        features.add(each);
+      }
+    }
+    return features;
   }
 
   /** Those that upheavals strike at. */

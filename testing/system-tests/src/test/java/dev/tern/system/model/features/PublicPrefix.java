@@ -41,7 +41,7 @@ final class PublicPrefix implements Feature.Path {
 
     @Override
     public void strike(World world, Machine guest, Stage stage) {
-      give(world, guest.tenant(), world.pick(List.of("a", "b")));
+      give(world, guest.tenant(), world.pick(subnets(world)));
       stage.play(Estates.guests(world, guest.tenant()).map(Machine::label).toArray(String[]::new));
     }
   }
@@ -65,9 +65,13 @@ final class PublicPrefix implements Feature.Path {
   public void furnish(World world) {
     give(world, Witnesses.TENANT, "c");
     for (String tenant : Estates.TENANTS) {
-      give(world, tenant, "a");
-      give(world, tenant, "b");
+      subnets(world).forEach(subnet -> give(world, tenant, subnet));
     }
+  }
+
+  /** A provider network keeps the prefix of its segment. */
+  private static List<String> subnets(World world) {
+    return world.features(Segments.class).findAny().isPresent() ? List.of("b") : List.of("a", "b");
   }
 
   /** While a gateway may lag, no prefix passes to another tenant. */

@@ -35,7 +35,7 @@ import tools.jackson.databind.JsonNode;
 final class Solicitations implements Feature {
   private static final int EACH_ROUND = 8;
   private static final int ROUTER_ADVERTISEMENT = 134;
-  private static final int SOLICITATION = 135;
+  static final int SOLICITATION = 135;
   private static final int ADVERTISEMENT = 136;
   private static final int OVERRIDE = 0x20;
   private static final int HOP_LIMIT = 255;
@@ -180,7 +180,7 @@ final class Solicitations implements Feature {
         () -> "%s solicits %s".formatted(from, target));
   }
 
-  private static byte[] advertisement(Ipv6 family, End from, End to) {
+  static byte[] advertisement(Ipv6 family, End from, End to) {
     int flags = from.mac().equals(World.GATEWAY_MAC) ? 0xe000_0000 : 0x6000_0000;
     return family.whole(
         new Packet(family, from, to, new Message(ADVERTISEMENT, flags, from.address(), from.mac()))

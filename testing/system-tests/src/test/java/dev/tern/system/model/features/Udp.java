@@ -93,8 +93,12 @@ final class Udp implements Feature.Protocol {
   /** No gateway sends to a tunnel's port. Later fragments name none, and make no datagram alone. */
   @Override
   public Optional<List<Way>> lead(Way way) {
-    if (way.stage != Way.Stage.LEFT
-        || !(way.packet.body() instanceof Message message && message.to == GENEVE)) {
+    return way.stage == Way.Stage.LEFT ? barred(way) : Optional.empty();
+  }
+
+  /** Nor does a port or a router to its physical segment. */
+  static Optional<List<Way>> barred(Way way) {
+    if (!(way.packet.body() instanceof Message message && message.to == GENEVE)) {
       return Optional.empty();
     }
     way.beheaded = true;
