@@ -85,6 +85,5 @@ With `past_bytes` at 1,048,576, the largest folder in a look each second had 1,0
 - `get --at` without a tenant reads them one by one, since `/v1/resources` takes no `at`.
 - A member that is wiped or new has no past, nor has one that crashes between loading a snapshot and writing its leap. A leap begins at the member's own last snapshot.
 - A revert of over 20,000 resources is refused. So is one that points an existing floating IP at a port with no way out, though that is how it was.
-- A deleted port's restraints are its own, and not those of a later port of its name that was deleted too.
 - A tenant's revert cannot see that another tenant has had, and given up, an interface id that an operator chose.
 - A revert takes no `wait=up`.

@@ -617,6 +617,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [second-migration-loses-lagging-sender](second-migration-loses-lagging-sender.md): A second migration lost all of a lagging sender's packets
 - [second-process-gets-in-by-a-restarted-peer](second-process-gets-in-by-a-restarted-peer.md): A second process took a working member's name by way of a peer that restarted
 - [second-process-votes-away-change](second-process-votes-away-change.md): A member that was replaced while it hung woke, and voted saved changes away
+- [second-revert-lifts-a-lock](second-revert-lifts-a-lock.md): A second revert to one moment lifted a lock and a quota
 - [second-upgrade-excuses-the-first](second-upgrade-excuses-the-first.md): A second `tern upgrade` exited with 0, and left undone what the first had
 - [self-removal-test-cuts-too-early](self-removal-test-cuts-too-early.md): The test of a leader that removes itself could cut the lines too early
 - [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -81,15 +82,25 @@ class RevertPlanTest {
   }
 
   private void undo(Rewind rewind, long group, int owner) {
-    formers.subMap(group, false, rewind.now().position().group(), true).reversed().values().stream()
+    since(rewind, group, owner).forEach(rewind::undo);
+  }
+
+  private Stream<Former> since(Rewind rewind, long group, int owner) {
+    return formers
+        .subMap(group, false, rewind.now().position().group(), true)
+        .reversed()
+        .values()
+        .stream()
         .flatMap(some -> some.reversed().stream())
-        .filter(former -> former.owner() == owner)
-        .forEach(rewind::undo);
+        .filter(former -> former.owner() == owner);
   }
 
   private Rewind rewind(long group, String tenant) {
     var rewind = new Rewind(driver.catalog());
     undo(rewind, group, Resource.SYSTEM_TENANT);
+    rewind
+        .heirsCalled(tenant, null)
+        .forEach(heir -> since(rewind, group, heir).forEach(rewind::note));
     undo(rewind, group, rewind.tenantCalled(tenant));
     return rewind;
   }
@@ -250,6 +261,29 @@ class RevertPlanTest {
     assertThat(driver.get("tenant acme").at("/quota/ports").asInt()).isEqualTo(2);
     assertThat(shown(driver.catalog(), "acme").keySet().toString().contains("later"))
         .isEqualTo(!how.contains("deletion"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "tenant acme {cascade: true},tenant acme {cascade: true}",
+    "tenant acme {cascade: true},port acme/vm",
+    "port acme/vm,port acme/vm"
+  })
+  void norIsOneOnWhatWasPutBackAndDeletedAgain(String first, String second) {
+    change("delete floating_ip acme/f");
+    start = driver.machine.position().group();
+    change("delete " + first);
+    Driver.accepted(revert(Caller.OPERATOR));
+    change(
+        "patch port acme/vm {locked: true, enabled: false, limits: {egress_kbps: 80}}",
+        "patch tenant acme {quota: {ports: 2}}");
+    change("delete " + second);
+
+    Driver.accepted(revert(Caller.OPERATOR));
+
+    assertThat(driver.get("port acme/vm").toString())
+        .contains("\"locked\":true", "\"enabled\":false", "\"egress_kbps\":80");
+    assertThat(driver.get("tenant acme").at("/quota/ports").asInt()).isEqualTo(2);
   }
 
   @Test

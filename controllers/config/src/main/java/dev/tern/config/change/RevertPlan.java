@@ -116,8 +116,9 @@ public final class RevertPlan {
     Fields has = present == null ? Fields.EMPTY : writable(present, now, now.notes(present));
     Fields wanted = writable(old, then, then.notes(old));
     if (old.kind() == Kind.TENANT || old.kind() == Kind.PORT) {
-      Fields latest = present == null ? lastFields(old, name) : has;
-      Fields restrained = restrained(wanted, latest, old.kind());
+      Fields latest = present == null ? lastFields(rewind.lastOf(old), name) : has;
+      Fields restrained =
+          restrained(wanted, present == null ? lastRestraints(old, name, latest) : has, old.kind());
       if (!restrained.equals(wanted)) {
         shortfalls.add(
             new Shortfall(name, "its quota, lock or limits stay as an operator left them"));
@@ -189,9 +190,23 @@ public final class RevertPlan {
     return fields;
   }
 
+  /**
+   * What was put back may have been restrained, and deleted again. A port's own restraints count
+   * too, since the later one of its name may be any that the tenant has made.
+   */
+  private Fields lastRestraints(Resource old, ResourceName name, Fields own) {
+    Fields later = lastFields(rewind.lastInPlaceOf(old), name);
+    if (old.kind() == Kind.TENANT) {
+      return later;
+    }
+    Fields locked = later.getOr(PortSchema.LOCKED, false) ? later : own;
+    return taking(
+        List.of(PortSchema.LIMITS), later.get(PortSchema.LIMITS) == null ? own : later, locked);
+  }
+
   /** How a resource was when it was deleted, with today's names for what it refers to. */
-  private Fields lastFields(Resource old, ResourceName name) {
-    Former last = Objects.requireNonNull(rewind.lastOf(old));
+  private Fields lastFields(@Nullable Former deletion, ResourceName name) {
+    Former last = Objects.requireNonNull(deletion);
     if (last.writer() == Former.Writer.UNSEEN) {
       throw new Refusal(
           Code.GONE, "this input controller was away when " + name + " was deleted; ask another");

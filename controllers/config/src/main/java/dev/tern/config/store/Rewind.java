@@ -7,6 +7,7 @@ import dev.tern.model.Resource;
 import dev.tern.stream.Position;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +27,16 @@ public final class Rewind {
       long group,
       List<Former> formers,
       Map<String, Integer> lastPlugged,
-      Map<Integer, Integer> forerunners) {}
+      Map<Integer, Integer> forerunners,
+      Map<Integer, Heir> heirs,
+      Map<String, Former> latestPorts) {}
+
+  /**
+   * A tenant that a revert has made since.
+   *
+   * @param last null while it exists
+   */
+  public record Heir(String name, @Nullable Former last) {}
 
   private final Catalog now;
 
@@ -41,6 +51,12 @@ public final class Rewind {
 
   /** For each tenant that a revert has made, the deleted one that it put back. */
   private final Map<Integer, Integer> forerunners = new HashMap<>();
+
+  /** By key, the latest first. */
+  private final Map<Integer, Heir> heirs = new LinkedHashMap<>();
+
+  /** By name, what the latest write to a port of the tenant or its heirs replaced. */
+  private final Map<String, Former> latestPorts = new HashMap<>();
 
   public Rewind(Catalog now) {
     this.now = now;
@@ -60,7 +76,11 @@ public final class Rewind {
         last.putIfAbsent(id, former);
       }
     } else {
-      last.remove(id);
+      Former deletion = last.remove(id);
+      Resource made = deletion == null ? present : deletion.resource();
+      if (former.heirOf() != Resource.NO_KEY && made != null) {
+        heirs.putIfAbsent(former.key(), new Heir(made.name(), deletion));
+      }
       then.compute(id, (_, _) -> lives ? former : null);
     }
     if (former.heirOf() != Resource.NO_KEY) {
@@ -69,23 +89,54 @@ public final class Rewind {
     if (former.resource() instanceof Port port && port.binding() != null) {
       lastPlugged.putIfAbsent(port.ifaceId(), port.key());
     }
+    note(former);
+  }
+
+  /** Takes the formers of each of {@link #heirsCalled} in turn, before the tenant's own. */
+  public void note(Former former) {
+    if (former.resource() instanceof Port port) {
+      latestPorts.putIfAbsent(port.name(), former);
+    }
+  }
+
+  /** The tenants that reverts have made under this name, the latest first. */
+  public List<Integer> heirsCalled(String name, @Nullable Undone earlier) {
+    return Stream.concat(Stream.of(heirs), Stream.ofNullable(earlier).map(Undone::heirs))
+        .flatMap(some -> some.entrySet().stream())
+        .filter(heir -> heir.getValue().name.equals(name))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Goes on with one that began at the group which this has reached. */
   public void undo(Undone earlier) {
     earlier.lastPlugged.forEach(lastPlugged::putIfAbsent);
     forerunners.putAll(earlier.forerunners);
+    earlier.latestPorts.forEach(latestPorts::putIfAbsent);
     earlier.formers.forEach(this::undo);
+    earlier.heirs.forEach(heirs::putIfAbsent);
   }
 
   public Undone undone() {
     var formers = Stream.concat(last.values().stream(), then.values().stream()).toList();
-    return new Undone(now.position().group(), formers, lastPlugged, forerunners);
+    return new Undone(
+        now.position().group(), formers, lastPlugged, forerunners, heirs, latestPorts);
   }
 
   /** How a resource of the earlier state was when it was deleted, or null if it still exists. */
   public @Nullable Former lastOf(Resource earlier) {
     return last.get(Store.id(earlier));
+  }
+
+  /** The same for the latest that has stood in its place, if nothing has its name now. */
+  public @Nullable Former lastInPlaceOf(Resource earlier) {
+    return earlier instanceof Port
+        ? latestPorts.get(earlier.name())
+        : heirs.values().stream()
+            .filter(heir -> heir.name.equals(earlier.name()))
+            .flatMap(heir -> Stream.ofNullable(heir.last))
+            .findFirst()
+            .orElse(lastOf(earlier));
   }
 
   /** Whether another of its tenant's ports has had a deleted port's interface since. */

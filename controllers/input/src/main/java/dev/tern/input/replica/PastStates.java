@@ -17,6 +17,7 @@ import dev.tern.model.Resource;
 import dev.tern.stream.Position;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +163,7 @@ public final class PastStates {
     search.undo(rewind, group, Resource.SYSTEM_TENANT);
     int tenant = name.isEmpty() ? Resource.NO_KEY : rewind.tenantCalled(name);
     if (tenant != Resource.NO_KEY) {
-      search.undo(rewind, group, tenant);
+      undoTenant(search, rewind, group, rewind.heirsCalled(name, null), tenant);
     }
     var past = new Recalled(rewind, rewind.catalog(group, tenant), tenant);
     last = new SoftReference<>(keep(name, past));
@@ -171,10 +172,21 @@ public final class PastStates {
 
   private static Recalled catchUp(PastSearch search, Catalog now, Kept earlier) throws IOException {
     var rewind = new Rewind(now);
-    search.undo(rewind, earlier.undone.group(), Resource.SYSTEM_TENANT);
-    search.undo(rewind, earlier.undone.group(), earlier.tenant);
+    long group = earlier.undone.group();
+    search.undo(rewind, group, Resource.SYSTEM_TENANT);
+    undoTenant(
+        search, rewind, group, rewind.heirsCalled(earlier.name, earlier.undone), earlier.tenant);
     rewind.undo(earlier.undone);
     return new Recalled(rewind, earlier.then, earlier.tenant);
+  }
+
+  private static void undoTenant(
+      PastSearch search, Rewind rewind, long group, List<Integer> heirs, int tenant)
+      throws IOException {
+    for (int heir : heirs) {
+      search.read(rewind.now().position(), group, heir, rewind::note);
+    }
+    search.undo(rewind, group, tenant);
   }
 
   /** A tenant is not told whether another had its name. */

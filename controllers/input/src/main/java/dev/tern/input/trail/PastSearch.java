@@ -2,6 +2,7 @@ package dev.tern.input.trail;
 
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
+import dev.tern.config.store.Former;
 import dev.tern.config.store.Rewind;
 import dev.tern.input.trail.PastBlock.Step;
 import dev.tern.model.Resource;
@@ -12,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Goes back through a {@link PastTrail}'s files from a state that they reach. It never passes over
@@ -67,7 +69,11 @@ public final class PastSearch {
 
   /** Undoes one owner's part of every group after this one. */
   public void undo(Rewind rewind, long group, int owner) throws IOException {
-    Position now = rewind.now().position();
+    read(rewind.now().position(), group, owner, rewind::undo);
+  }
+
+  /** Gives what that part has replaced, the latest first. */
+  public void read(Position now, long group, int owner, Consumer<Former> sink) throws IOException {
     var moment = new Moment.AfterGroup(group);
     if (group == now.group()) {
       return;
@@ -88,7 +94,7 @@ public final class PastSearch {
                         : steps.subList(
                             (int) Math.max(0, group - block.from()),
                             (int) (through - block.from()));
-                after.reversed().forEach(step -> step.formers().reversed().forEach(rewind::undo));
+                after.reversed().forEach(step -> step.formers().reversed().forEach(sink));
               }
               return group >= block.from() ? group : EARLIER;
             });
