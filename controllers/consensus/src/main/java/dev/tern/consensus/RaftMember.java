@@ -2,16 +2,13 @@ package dev.tern.consensus;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
-import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
 import dev.tern.consensus.Rejection.Kind;
 import dev.tern.consensus.StateMachine.Opening;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.DiskWatch;
-import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.CorrectedReplies;
@@ -38,7 +35,6 @@ import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -51,8 +47,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Joins the parts of one member: JRaft's node, the data folder, the links, the gate, and proposing
@@ -68,25 +62,17 @@ final class RaftMember<R> implements ReplicatedLog<R> {
    */
   private static final int MANY_RESULTS = 128;
 
-  private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
-  private static final Counter LEADERS =
-      Counter.builder()
-          .name("tern_log_leader_changes")
-          .help("Times that this input controller has found a leader")
-          .register();
-
   private final String self;
   private final Settings settings;
   private final Loop loop;
-  private final GroupPace pace;
   private final Executor applyThread;
   private final DataFolder folder;
   private final DiskWatch disk;
   private final FullDisks fullDisks = new FullDisks();
   private final NodeImpl node;
-  private final DirectAppends appends;
-  private final SnapshotSchedule schedule;
-  private final SnapshotLaggards laggards;
+  private final Leadership leadership;
+  private final LeaderRelief relief;
+  private final SnapshotOffers offers;
   private final Applier<R> applier;
   private final Peers peers;
   private final Proposers<R> proposers;
@@ -101,18 +87,13 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final ElectionTimeout electionTimeout;
   private final ElectionTimer electionTimer;
   private final RoundTrips roundTrips;
-  private final Handover handover;
-  private final StallDetector stall;
   private final ApplyLag lag = new ApplyLag();
   private final NarrowLeader narrowLeader;
 
   /** Holds the loop back until the constructor has made every part. */
   private final CompletableFuture<Boolean> built = new CompletableFuture<>();
 
-  private volatile @Nullable Leader leader;
   private volatile boolean closed;
-  private long followedIndex;
-  private volatile @Nullable Sequencer sequencer;
 
   RaftMember(
       Host host,
@@ -137,28 +118,29 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       refuseIfGrown(cluster.endpoint(member, Member.Service.RAFT));
     }
     loop.execute(built::join);
-    pace = GroupPace.of(cluster, machine::lowerNodes, loop.nanoTime());
+    var pace = GroupPace.of(cluster, machine::lowerNodes, loop.nanoTime());
     roundTrips = new RoundTrips(self);
-    handover = new Handover(settings.tickNanos(), roundTrips::nearer, loop.nanoTime());
-    stall = new StallDetector(settings.tickNanos());
+    var handover = new Handover(settings.tickNanos(), roundTrips::nearer, loop.nanoTime());
+    var stall = new StallDetector(settings.tickNanos());
     try {
-      schedule =
+      var schedule =
           new SnapshotSchedule(settings.snapshotAfterBytes(), new Random(), System.nanoTime());
       node = RaftNodes.create(self);
+      leadership =
+          new Leadership(self, loop, new DirectAppends(node), this::announce, settings, pace);
       var marks = new LogMarks(node);
       applier = new Applier<>(self, machine, folder, node, marks, schedule, new Applied());
       applier.start();
       disk = new DiskWatch(folder, settings.segmentBytes(), applier::snapshotBytes);
-      laggards = new SnapshotLaggards(loop::nanoTime, () -> applier.snapshotEnd().index());
       electionTimer =
           new ElectionTimer(
               settings.tickNanos(), () -> JRaftInternals.nanosUntilTimeout(node), this::mayTimeOut);
       var voteTimer = new VoteTimer(() -> JRaftInternals.term(node));
-      appends = new DirectAppends(node);
       Loop tasks = host.newLoop("raft-tasks");
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
       peers = new Peers(loop, member, process, () -> folder.promises().cluster(), new Arrivals());
       narrowLeader = new NarrowLeader(self, peers, settings.tickNanos(), loop::nanoTime);
+      offers = new SnapshotOffers(loop, node, schedule, applier, peers, leadership);
       proposers =
           new Proposers<>(
               proposer(process, peers::link), proposer(UniqueIds.next(), peers::sideLink));
@@ -171,7 +153,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
               node,
               peers,
               newcomers,
-              () -> leader,
+              leadership::leader,
               this::handOver,
               this::witnessMembers);
       receiptGuard =
@@ -215,6 +197,19 @@ final class RaftMember<R> implements ReplicatedLog<R> {
               preVotes,
               voteTimer,
               applier::snapshotEnd);
+      relief =
+          new LeaderRelief(
+              self,
+              loop,
+              node,
+              folder,
+              applier,
+              leadership,
+              gateRunner,
+              availability,
+              calls,
+              handover,
+              stall);
       built.complete(true);
     } finally {
       built.complete(false);
@@ -238,7 +233,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         loop::nanoTime,
         id,
         settings.maxPendingCommands(),
-        (to, commands, urgent) -> forward(to, links.apply(to.name()), commands, urgent));
+        (to, commands, urgent) -> leadership.forward(to, links.apply(to.name()), commands, urgent));
   }
 
   private void refuseIfGrown(Endpoint own) throws IOException {
@@ -278,19 +273,48 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
     List<String> members = gateRunner.members();
     receiptGuard.review();
-    newcomers.tick(leader, applier.applied().term());
+    newcomers.tick(leadership.leader(), applier.applied().term());
     peers.noteVoters(members, availability.joined());
     peers.noteLog(folder.promises().log());
     membership.tick(members);
     fullDisks.heard(self, disk.full());
     fullDisks.tick(members, name -> name.equals(self) || peers.link(name) != null);
     roundTrips.tick(members, peers.congested());
+    setTimeouts(members);
+    gateRunner.tick();
+    catchUp.tick(applier.applied().index());
+    lag.tick(applier.applied().index(), loop.nanoTime());
+    proposers.each(it -> it.trails(lag.nanos()));
+    if (calls.installing()) {
+      catchUp.fellBehind();
+    }
+    String reason = availability.tick(leadership.leader());
+    if (reason != null) {
+      proposers.each(it -> it.giveUpAll(reason));
+      barriers.refuseAll(reason);
+      receiptGuard.barriers.refuseAll(reason);
+    }
+    proposers.each(it -> it.expire(loop.nanoTime()));
+    barriers.tick(loop.nanoTime());
+    relief.handOverIfSlow(offers.anyUnderWay());
+    relief.handOverIfStalled(members);
+    if (leadership.leads()) {
+      DroppedOffers.renew(node);
+      leadership.followChangeOfMembers(JRaftInternals.membersIndex(node), applier.applied());
+    }
+    if (leadership.leads() && era() == Eras.of(folder.promises().term()) && applier.owesHistory()) {
+      gateRunner.enterNextEra();
+    }
+    offers.tick();
+  }
+
+  private void setTimeouts(List<String> members) {
     int timeoutMillis =
         Math.max(
-            electionTimeout.timeoutMillis(leader, members),
+            electionTimeout.timeoutMillis(leadership.leader(), members),
             electionTimeout.leastMillis(roundTrips.majorityNanos()));
     // JRaft gives up a snapshot's transfer, at either end, when a heartbeat is a timeout late.
-    boolean transferring = calls.installing() || (sequencer != null && laggards.any());
+    boolean transferring = calls.installing() || (leadership.leads() && offers.anyUnderWay());
     int leastMillis = transferring ? TRANSFER_TIMEOUT_MILLIS : 0;
     RaftNodes.setTimeouts(
         node,
@@ -302,43 +326,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         (long) RaftNodes.TICKS_PER_ELECTION_TIMEOUT
             * timeoutMillis
             / settings.electionTimeoutMillis());
-    gateRunner.tick();
-    catchUp.tick(applier.applied().index());
-    lag.tick(applier.applied().index(), loop.nanoTime());
-    proposers.each(it -> it.trails(lag.nanos()));
-    if (calls.installing()) {
-      catchUp.fellBehind();
-    }
-    String reason = availability.tick(leader);
-    if (reason != null) {
-      proposers.each(it -> it.giveUpAll(reason));
-      barriers.refuseAll(reason);
-      receiptGuard.barriers.refuseAll(reason);
-    }
-    proposers.each(it -> it.expire(loop.nanoTime()));
-    barriers.tick(loop.nanoTime());
-    handOverIfSlow();
-    handOverIfStalled(members);
-    if (sequencer != null) {
-      DroppedOffers.renew(node);
-      followChangeOfMembers(sequencer);
-    }
-    if (sequencer != null && era() == Eras.of(folder.promises().term()) && applier.owesHistory()) {
-      gateRunner.enterNextEra();
-    }
-    if (schedule.begin(loop.nanoTime(), laggards.any())) {
-      writeSnapshot();
-    }
   }
 
-  /** Only a batch can get a receipt. */
-  private void followChangeOfMembers(Sequencer leading) {
-    long index = JRaftInternals.membersIndex(node);
-    LogEnd applied = applier.applied();
-    if (applied.term() == leading.term && index > Math.max(applied.index(), followedIndex)) {
-      followedIndex = index;
-      leading.appendEmpty();
-    }
+  private void announce(long term, long index) {
+    calls.announceCommit(term, index);
+  }
+
+  private void handOver(String heir) {
+    relief.handOver(heir);
   }
 
   private CompletableFuture<Void> witnessMembers() {
@@ -347,115 +342,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         : RejectedException.future(Kind.UNAVAILABLE, "no batch follows the change of members yet");
   }
 
-  private void writeSnapshot() {
-    Thread.startVirtualThread(() -> node.snapshot(_ -> schedule.ended()));
-  }
-
-  /**
-   * A fresh snapshot leaves a returning member less to replay. And if a newer one were finished
-   * during the copy, JRaft would send that too.
-   */
-  private boolean offerMustWait() {
-    if (!laggards.any() && schedule.beginForOffer(loop.nanoTime())) {
-      writeSnapshot();
-    }
-    boolean waits = schedule.nearlyWritten(loop.nanoTime());
-    if (waits) {
-      laggards.expect();
-    }
-    return waits;
-  }
-
-  /** A follower that is still being sent old entries could not win, and it may be any of them. */
-  private void handOverIfSlow() {
-    Sequencer leading = laggards.any() ? null : sequencer;
-    List<String> heirs = leading == null ? List.of() : gateRunner.members();
-    String heir = handover.tick(heirs, leading != null && leading.blocked(), loop.nanoTime());
-    if (heir != null) {
-      LOG.warn(
-          "{} is far slower or farther from the rest than {}, and asks it to lead", self, heir);
-      handOver(heir);
-    }
-  }
-
-  /** The sequencer is started and fed by the apply thread, so it is left out of this. */
-  private void handOverIfStalled(List<String> members) {
-    long term = folder.promises().term();
-    boolean leads = node.isLeader(false);
-    long applied = node.getLastAppliedLogIndex();
-    if (availability.diskHangs()) {
-      stall.tick(true, 0);
-    } else {
-      stall.tick(
-          JRaftInternals.committedIndex(node) > applied
-              || (leads && !new Leader(self, term).equals(leader)),
-          applied + applier.applied().index());
-    }
-    String heir = leads ? stall.heir(members) : null;
-    if (heir != null) {
-      LOG.warn("{} has stopped applying or saving the log, and asks {} to lead", self, heir);
-      calls.askToStand(heir, term);
-    }
-  }
-
-  private void handOver(String heir) {
-    Sequencer leading = sequencer;
-    if (leading != null) {
-      leading.restAndThen(() -> calls.askToStand(heir, leading.term));
-    }
-  }
-
   /**
    * @param opening for this member's first entry, if it is to lead
    */
   private void follow(@Nullable Leader next, @Nullable Opening opening) {
-    leader = next;
-    if (sequencer != null) {
-      sequencer.stop();
-      sequencer = null;
-    }
-    if (next != null) {
-      LOG.info("{} leads term {}", next.name(), next.term());
-      LEADERS.inc();
-      if (opening != null) {
-        sequencer =
-            new Sequencer(
-                loop,
-                appends::append,
-                index -> calls.announceCommit(next.term(), index),
-                settings,
-                pace,
-                next.term());
-        sequencer.open(opening);
-      }
-    }
+    leadership.follow(next, opening);
     availability.update(next);
     proposers.each(it -> it.follow(next));
     barriers.leaderChanged();
-  }
-
-  private boolean forward(
-      Leader to, @Nullable PeerLink link, List<ProposedCommand> commands, boolean urgent) {
-    if (to.name().equals(self)) {
-      return accept(to.term(), commands, urgent);
-    }
-    if (link != null) {
-      link.send(
-          FrameType.COMMANDS,
-          out -> {
-            Wire.writeList(out.writeLong(to.term()), commands, ProposedCommand::write);
-            out.writeBoolean(urgent);
-          });
-    }
-    return link != null;
-  }
-
-  private boolean accept(long term, List<ProposedCommand> commands, boolean urgent) {
-    if (sequencer == null || sequencer.term != term || closed) {
-      return false;
-    }
-    sequencer.accept(commands, urgent);
-    return true;
   }
 
   @Override
@@ -515,7 +409,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   @Override
   public LogStatus status() {
-    Leader current = leader;
+    Leader current = leadership.leader();
     String role = node.getNodeState() == State.STATE_CANDIDATE ? "candidate" : "follower";
     return new LogStatus(
         self,
@@ -554,7 +448,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   @Override
   public CompletableFuture<Void> trustDisk() {
-    return CompletableFuture.runAsync(() -> gateRunner.trust(leader != null), loop);
+    return CompletableFuture.runAsync(() -> gateRunner.trust(leadership.leader() != null), loop);
   }
 
   @Override
@@ -587,7 +481,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     onLoop(
         () -> {
           gateRunner.doubt(new LogDoubt(era, evidence), corroborated);
-          availability.update(leader);
+          availability.update(leadership.leader());
         });
   }
 
@@ -622,33 +516,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
     loop.execute(
         () -> {
-          if (!built.join()) {
-            return;
-          }
-          if (request instanceof InstallSnapshotRequest
-              && peers.link(peer) != null
-              && offerMustWait()) {
-            callback.complete(null, new RemotingException("a newer snapshot is being written"));
-          } else {
-            InvokeCallback done =
-                request instanceof InstallSnapshotRequest install
-                    ? replacingIfUnusable(install, callback)
-                    : callback;
-            calls.send(peer, request, timeoutMillis, laggards.watch(request, done));
+          InvokeCallback done = built.join() ? offers.watch(peer, request, callback) : null;
+          if (done != null) {
+            calls.send(peer, request, timeoutMillis, done);
           }
         });
-  }
-
-  /** Later snapshots would link a damaged part, and the member would never catch up. */
-  private InvokeCallback replacingIfUnusable(InstallSnapshotRequest sent, InvokeCallback callback) {
-    return (reply, error) -> {
-      if (CorrectedReplies.failedWith(SnapshotFile.UNUSABLE, reply)
-          && sequencer != null
-          && applier.replaceSnapshot(sent.getMeta().getLastIncludedIndex())) {
-        sequencer.appendEmpty();
-      }
-      callback.complete(reply, error);
-    };
   }
 
   private final class Arrivals implements Peers.Listener {
@@ -672,7 +544,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       }
       switch (type) {
         case COMMANDS ->
-            accept(body.readLong(), Wire.readList(body, ProposedCommand::read), body.readBoolean());
+            leadership.accept(
+                body.readLong(), Wire.readList(body, ProposedCommand::read), body.readBoolean());
         case COMMITTED -> {
           long index = calls.commitAnnounced(from, body);
           catchUp.announced(index);
@@ -686,7 +559,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void receiving(PeerLink from) {
-      Leader current = leader;
+      Leader current = leadership.leader();
       if (current != null && current.name().equals(from.name())) {
         narrowLeader.receiving(from, gateRunner.members());
       }
@@ -702,7 +575,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     @Override
     public void pinged(String peer) {
       electionTimeout.pinged(peer, loop.nanoTime() / 1_000_000);
-      handover.pinged(peer);
+      relief.handover().pinged(peer);
     }
 
     @Override
@@ -711,7 +584,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       return new Pong(
           leads,
           availability.problem() == null ? roundTrips.delayNanos() : 0,
-          stall.heldUp() || applier.loadingAtStart(),
+          relief.stall().heldUp() || applier.loadingAtStart(),
           availability.diskHangs(),
           disk.full());
     }
@@ -719,7 +592,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     @Override
     public void answered(PeerLink from, long roundTripNanos, Pong pong) {
       roundTrips.answered(from.name(), roundTripNanos, pong.delayNanos());
-      stall.heard(from.name(), pong.heldUp());
+      relief.stall().heard(from.name(), pong.heldUp());
       availability.heard(from.name(), pong.diskHangs());
       fullDisks.heard(from.name(), pong.diskFull());
       if (pong.leads()) {
@@ -729,7 +602,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void sideRelinked(String peer) {
-      Leader current = leader;
+      Leader current = leadership.leader();
       if (current != null && current.name().equals(peer)) {
         proposers.ofLong().follow(current);
       }
@@ -742,7 +615,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       if (link != null) {
         receiptGuard.linked(link);
       }
-      Leader current = leader;
+      Leader current = leadership.leader();
       if (current != null && current.name().equals(peer)) {
         proposers.each(it -> it.follow(current));
         if (link == null) {
@@ -764,10 +637,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void committed(long term, long index) {
-      Sequencer leading = sequencer;
-      if (leading != null && leading.term == term) {
-        leading.committed(index);
-      }
+      leadership.committed(term, index);
     }
 
     @Override
@@ -786,7 +656,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void changed(LogEnd entry, long digest, long group) {
-      receiptGuard.changed(entry, digest, group, sequencer != null);
+      receiptGuard.changed(entry, digest, group, leadership.leads());
     }
 
     @Override
