@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import dev.tern.config.command.Result;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.node.Digests;
+import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 
@@ -23,7 +24,13 @@ public final class Replay {
 
   public static void main(String[] args) throws Exception {
     open(args[0]);
-    while (turn()) {}
+    // Processes with different JVM options take turns by a lock on the file that -Dturns names.
+    var lock = System.getProperty("turns") == null ? null : new RandomAccessFile(System.getProperty("turns"), "rw").getChannel();
+    for (boolean more = true; more; Thread.sleep(2)) {
+      try (var _ = lock == null ? null : lock.lock()) {
+        more = turn();
+      }
+    }
     report();
   }
 

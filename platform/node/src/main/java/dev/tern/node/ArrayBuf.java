@@ -16,6 +16,7 @@ import java.util.Arrays;
  */
 public final class ArrayBuf extends UnpooledHeapByteBuf {
   private static final int LONGEST_VAR_LONG = 10;
+  private static final int SHORT_TEXT = 16;
   private static final VarHandle INTS = byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
   private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
 
@@ -125,6 +126,23 @@ public final class ArrayBuf extends UnpooledHeapByteBuf {
     }
     bytes[at] = (byte) rest;
     writerIndex(at + 1);
+  }
+
+  /** What {@link Wire#writeString} writes, with no copy in between. Returns whether it did. */
+  boolean writeIfShortAscii(String text) {
+    int length = text.length();
+    if (length > SHORT_TEXT) {
+      return false;
+    }
+    int at = roomFor(1 + length);
+    int bits = 0;
+    for (int i = 0; i < length; i++) {
+      bits |= text.charAt(i);
+      bytes[at + 1 + i] = (byte) text.charAt(i);
+    }
+    bytes[at] = (byte) length;
+    writerIndex(bits < 0x80 ? at + 1 + length : at);
+    return bits < 0x80;
   }
 
   /** Gives the place to write at. */

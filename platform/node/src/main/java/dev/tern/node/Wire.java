@@ -93,7 +93,9 @@ public final class Wire {
   }
 
   public static void writeString(ByteBuf out, String text) {
-    writeBytes(out, text.getBytes(UTF_8));
+    if (!(out instanceof ArrayBuf array && array.writeIfShortAscii(text))) {
+      writeBytes(out, text.getBytes(UTF_8));
+    }
   }
 
   public static String readString(ByteBuf in) {

@@ -33,6 +33,7 @@ import dev.tern.node.Suggestions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -405,7 +406,9 @@ public final class Drafts {
 
   /** Without a cascade, they go on naming the tenant. */
   private void leaveExternalNetworks(Draft draft, Resource tenant, boolean cascade) {
-    for (long id : store.referrerIds(tenant).longStream().sorted().toArray()) {
+    long[] ids = store.referrerIds(tenant).toLongArray();
+    Arrays.sort(ids);
+    for (long id : ids) {
       var _ = reach(store.get(id), draft);
     }
     for (Draft network : of(Kind.EXTERNAL_NETWORK)) {

@@ -116,8 +116,12 @@ final class OutsideAddressAllocator {
   }
 
   static boolean namesAddress(Operation op) {
-    return addressesOf(op.target().kind()).stream()
-        .anyMatch(address -> op.fields().get(address.field()) != null);
+    for (Schema.Allocated address : addressesOf(op.target().kind())) {
+      if (op.fields().get(address.field()) != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Notes whether the operation gives the draft's address, or keeps it. */

@@ -369,9 +369,15 @@ public final class Transaction {
   }
 
   private boolean isInUse(Kind kind, int key) {
-    return Schema.of(kind).keys == Schema.Keys.OWN
-        ? store.has(kind, key)
-        : IN_TUNNELS.stream().anyMatch(each -> store.has(each, key));
+    if (Schema.of(kind).keys == Schema.Keys.OWN) {
+      return store.has(kind, key);
+    }
+    for (Kind each : IN_TUNNELS) {
+      if (store.has(each, key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A cascade has drafted all that its tenant owns. */

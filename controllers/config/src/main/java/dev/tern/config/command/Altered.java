@@ -50,14 +50,13 @@ public record Altered(long revision, List<Integer> idle, List<Step> others, List
   public void write(ByteBuf out) {
     Wire.writeVarLong(out, revision);
     Wire.writeNumbers(out, idle);
-    Wire.writeList(
-        out,
-        others,
-        (to, step) -> {
-          to.writeByte(step.verb.id()).writeByte(step.target.kind().id());
-          Wire.writeString(to, step.target.tenant());
-          Wire.writeString(to, step.target.name());
-        });
+    Wire.writeVarLong(out, others.size());
+    for (int i = 0; i < others.size(); i++) {
+      Step step = others.get(i);
+      out.writeByte(step.verb.id()).writeByte(step.target.kind().id());
+      Wire.writeString(out, step.target.tenant());
+      Wire.writeString(out, step.target.name());
+    }
   }
 
   public static Altered read(ByteBuf in) {

@@ -127,18 +127,15 @@ final class AnswerCodec {
       lastWrite.put(ops.get(i).target(), i);
     }
     Wire.writeVarLong(out, accepted.group());
-    Wire.writeList(
-        out,
-        accepted.resources(),
-        (to, view) -> {
-          if (to.readableBytes() > mostBytes) {
-            return;
-          }
-          int index = lastWrite.isEmpty() ? 0 : lastWrite.getOrDefault(view.id(), 0);
-          Wire.writeVarLong(to, index);
-          Wire.writeVarLong(to, view.revision());
-          ops.get(index).fields().changesTo(view.fields()).encode(to);
-        });
+    List<View> views = accepted.resources();
+    Wire.writeVarLong(out, views.size());
+    for (int i = 0; i < views.size() && out.readableBytes() <= mostBytes; i++) {
+      View view = views.get(i);
+      int index = ops.size() == 1 ? 0 : lastWrite.getOrDefault(view.id(), 0);
+      Wire.writeVarLong(out, index);
+      Wire.writeVarLong(out, view.revision());
+      ops.get(index).fields().encodeChangesTo(view.fields(), out);
+    }
     Wire.writeNumbers(out, accepted.tenants());
     Wire.writeNumbers(out, accepted.switches());
   }

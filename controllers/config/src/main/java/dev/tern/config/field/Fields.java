@@ -57,13 +57,8 @@ public final class Fields {
     }
 
     Fields build() {
-      return clearing(0);
-    }
-
-    private Fields clearing(long cleared) {
       int count = Long.bitCount(set);
-      return new Fields(
-          of, set, cleared, count == values.length ? values : Arrays.copyOf(values, count));
+      return new Fields(of, set, 0, count == values.length ? values : Arrays.copyOf(values, count));
     }
   }
 
@@ -94,13 +89,16 @@ public final class Fields {
   }
 
   public void encode(ByteBuf out) {
-    Wire.writeVarLong(out, set << 1 | (cleared == 0 ? 0 : 1));
-    if (cleared != 0) {
-      Wire.writeVarLong(out, cleared);
+    encode(out, set, cleared);
+  }
+
+  private void encode(ByteBuf out, long some, long clearing) {
+    Wire.writeVarLong(out, some << 1 | (clearing == 0 ? 0 : 1));
+    if (clearing != 0) {
+      Wire.writeVarLong(out, clearing);
     }
-    long rest = set;
-    for (int i = 0; rest != 0; i++, rest &= rest - 1) {
-      encode(out, lowest(rest), values[i]);
+    for (long rest = some; rest != 0; rest &= rest - 1) {
+      encode(out, lowest(rest), values[Long.bitCount(set & (Long.lowestOneBit(rest) - 1))]);
     }
   }
 
@@ -212,16 +210,14 @@ public final class Fields {
     return set == 0 && patch.isFlat() ? patch : overlaid(patch, true);
   }
 
-  /** What {@link #withChanges} needs to make {@code target} out of this. */
-  public Fields changesTo(Fields target) {
-    Builder changes = new Builder(target.of == null ? of : target.of, target.values.length);
-    long rest = target.set;
-    for (int i = 0; rest != 0; i++, rest &= rest - 1) {
-      if (!target.values[i].equals(at(Long.lowestOneBit(rest)))) {
-        changes.append(target.lowest(rest), target.values[i]);
-      }
+  /** Encodes what {@link #withChanges} needs to make {@code target} out of this. */
+  public void encodeChangesTo(Fields target, ByteBuf out) {
+    long changed = target.set & ~set;
+    for (long both = target.set & set; both != 0; both &= both - 1) {
+      long bit = Long.lowestOneBit(both);
+      changed |= Objects.equals(target.at(bit), at(bit)) ? 0 : bit;
     }
-    return changes.clearing(set & ~target.set);
+    target.encode(out, changed, set & ~target.set);
   }
 
   /** These fields, and a null for each that only the others have. */

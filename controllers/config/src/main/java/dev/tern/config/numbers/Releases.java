@@ -51,8 +51,8 @@ final class Releases {
     chunk[at + TENANT] = tenant;
     chunk[at + GROUP] = group;
     chunk[at + REVISION] = revision;
-    resting += last(slot) < restingFrom ? 1 : 0;
-    lastBySlot = lastBySlot.withNumber(edition, slot, end++);
+    lastBySlot = lastBySlot.toWrite(edition);
+    resting += lastBySlot.swap(slot, end++) < restingFrom ? 1 : 0;
   }
 
   /**

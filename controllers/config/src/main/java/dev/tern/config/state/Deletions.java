@@ -33,9 +33,11 @@ public record Deletions(StoredTable revisions) {
     }
     for (Draft draft : drafts) {
       if (!draft.live && draft.before instanceof Tenant tenant) {
-        Operation.KINDS.stream()
-            .filter(Kind::inTenant)
-            .forEach(kind -> revisions.set(place(kind, tenant.name()), 0));
+        for (Kind kind : Operation.KINDS) {
+          if (kind.inTenant()) {
+            revisions.set(place(kind, tenant.name()), 0);
+          }
+        }
       }
     }
   }

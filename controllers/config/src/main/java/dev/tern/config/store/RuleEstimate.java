@@ -429,10 +429,8 @@ public final class RuleEstimate {
   }
 
   private void addOwn(int switchKey, long rules) {
-    long place = place(ANY_GROUP, switchKey);
-    long number = counts.number(place) + (rules << Integer.SIZE);
-    counts = counts.withNumber(edition, place, number);
-    peakOnASwitch = Math.max(peakOnASwitch, number >> Integer.SIZE);
+    long before = addTo(place(ANY_GROUP, switchKey), rules << Integer.SIZE);
+    peakOnASwitch = Math.max(peakOnASwitch, (before >> Integer.SIZE) + rules);
   }
 
   private void count(Port.Binding binding, List<Integer> groups, int sign) {
@@ -444,7 +442,7 @@ public final class RuleEstimate {
       if (add(group, binding.switchKey(), sign)) {
         add(group, SWITCHES, sign);
         placedFilters += (long) sign * filtersOf(group);
-        laterPlaced += sign * counts.number(place(group, LATER));
+        laterPlaced += laterFilters == 0 ? 0 : sign * counts.number(place(group, LATER));
       }
     }
   }
@@ -461,10 +459,13 @@ public final class RuleEstimate {
 
   /** Returns whether the count was 0 before, or is now. */
   private boolean add(int group, int switchKey, int amount) {
-    long place = place(group, switchKey);
-    long before = counts.number(place);
-    counts = counts.withNumber(edition, place, before + amount);
+    long before = addTo(place(group, switchKey), amount);
     return (int) before == 0 || (int) before + amount == 0;
+  }
+
+  private long addTo(long place, long amount) {
+    counts = counts.toWrite(edition);
+    return counts.add(place, amount);
   }
 
   private static long place(int group, int switchKey) {

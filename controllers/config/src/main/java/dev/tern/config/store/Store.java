@@ -437,17 +437,19 @@ public final class Store implements Resources {
           : 0;
     }
     return resource instanceof Tenant
-        ? Operation.KINDS.stream().mapToInt(holdings(resource.key())::count).sum()
+        ? holdings(resource.key()).records.size()
         : new LongOpenHashSet(referrerIds(resource)).size();
   }
 
   /** The first of the {@link #referrers}, found without sorting or fetching the rest. */
   public Optional<Resource> firstReferrer(Resource resource) {
     if (resource instanceof Tenant) {
-      return Operation.KINDS.stream()
-          .filter(Kind::inTenant)
-          .flatMap(kind -> after(resource.key(), kind, ""))
-          .findFirst();
+      return holdings(resource.key()).isEmpty()
+          ? Optional.empty()
+          : Operation.KINDS.stream()
+              .filter(Kind::inTenant)
+              .flatMap(kind -> after(resource.key(), kind, ""))
+              .findFirst();
     }
     LongList ids = referrerIds(resource);
     return ids.isEmpty()
@@ -465,9 +467,11 @@ public final class Store implements Resources {
       return ids;
     }
     SwitchHoldings host = to.kind() == Kind.SWITCH ? switches.find(to.key()) : null;
-    for (Unique unique : Unique.all()) {
-      if (host != null && unique.isReference) {
-        host.forEachOwner(unique, ids::add);
+    if (host != null) {
+      for (Unique unique : Unique.all()) {
+        if (unique.isReference) {
+          host.forEachOwner(unique, ids::add);
+        }
       }
     }
     references.forEachOwner(id(to), ids::add);

@@ -32,7 +32,7 @@ public final class SwitchHoldings extends Holder {
       owners = new TaggedIndex(owners, edition);
     }
     if (owner == Resource.NO_KEY) {
-      owners.remove(tag(claim), owner(claim));
+      owners.remove(tag(claim));
     } else {
       owners.add(tag(claim), owner);
     }

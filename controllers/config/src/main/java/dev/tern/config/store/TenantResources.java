@@ -15,6 +15,7 @@ import dev.tern.model.Subnet;
 import io.netty.buffer.ByteBufUtil;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -159,6 +160,16 @@ public final class TenantResources extends Holder {
   /** Ordered by kind and then name. If it is urgent, several threads may share the work. */
   List<Resource> all(boolean urgent) {
     record Named(Kind kind, String name, int row) {}
+    if (records.size() <= Records.PAGE_ROWS) {
+      List<Resource> few = new ArrayList<>(records.size());
+      records.forEach(row -> few.add(records.resource(row)));
+      few.sort(
+          (one, other) ->
+              one.kind() == other.kind()
+                  ? one.name().compareTo(other.name())
+                  : one.kind().compareTo(other.kind()));
+      return few;
+    }
     var rows = new IntArrayList(records.size());
     records.forEach(rows::add);
     // Decoded in order, they lie in memory as they will be read.

@@ -120,14 +120,57 @@ public final class SharedTable<V> {
 
   /** Null removes the key. */
   public SharedTable<V> with(long writer, long key, @Nullable V object) {
-    SharedTable<V> table = edition == writer ? this : new SharedTable<>(this, writer);
-    return table.put(key, 0, object);
+    SharedTable<V> table = toWrite(writer);
+    table.put(key, 0, object);
+    return table;
   }
 
   /** 0 removes the key. */
   public SharedTable<V> withNumber(long writer, long key, long number) {
-    SharedTable<V> table = edition == writer ? this : new SharedTable<>(this, writer);
-    return table.put(key, number, null);
+    SharedTable<V> table = toWrite(writer);
+    var _ = table.change(key, 0, number);
+    return table;
+  }
+
+  /** The table to go on with, on which {@link #add} and {@link #swap} may be called. */
+  public SharedTable<V> toWrite(long writer) {
+    return edition == writer ? this : new SharedTable<>(this, writer);
+  }
+
+  /** Adds to the key's number, and gives what that was. */
+  public long add(long key, long amount) {
+    return change(key, -1, amount);
+  }
+
+  /** Sets the key's number, and gives what that was. */
+  public long swap(long key, long number) {
+    return change(key, 0, number);
+  }
+
+  /** It searches once. The key's number keeps these bits, and then grows by the amount. */
+  private long change(long key, long keptBits, long amount) {
+    long hash = hash(key);
+    int page = page(hash);
+    long[] words = pageToWrite(page);
+    int at = find(words, key, hash);
+    long before = words[at + 1];
+    long number = (before & keptBits) + amount;
+    if (number == 0) {
+      if (before != 0) {
+        removeNumber(words, (at - HEAD) / 2);
+      }
+    } else if (before != 0) {
+      words[at + 1] = number;
+    } else if (isFull(words)) {
+      grow(page);
+      return change(key, keptBits, amount);
+    } else {
+      words[at] = key;
+      words[at + 1] = number;
+      words[SIZE]++;
+      size++;
+    }
+    return before;
   }
 
   @SuppressWarnings("unchecked")
@@ -172,68 +215,82 @@ public final class SharedTable<V> {
     }
   }
 
-  private SharedTable<V> put(long key, long number, @Nullable Object object) {
-    long hash = hash(key);
-    int page = page(hash);
+  private long[] pageToWrite(int page) {
     if (pages[page][EDITION] != edition) {
       place(page, pages[page].clone(), objects == null ? null : objects[page].clone());
     }
-    long[] words = pages[page];
-    if (number == 0 && object == null) {
-      remove(page, key, hash);
-      boolean sparse = pages.length > 1 && size < pages.length * (SLOTS / 32);
-      return ++removals > size && sparse ? rebuilt() : this;
-    }
-    if (words[SIZE] >= mask - mask / 5) {
-      grow(page);
-      return put(key, number, object);
-    }
-    boolean isNew;
-    if (objects == null) {
-      int at = find(words, key, hash);
-      isNew = words[at + 1] == 0;
-      words[at] = key;
-      words[at + 1] = number;
-    } else {
-      int slot = find(words, objects[page], key, hash);
-      isNew = objects[page][slot] == null;
-      words[HEAD + slot] = key;
-      objects[page][slot] = object;
-    }
-    words[SIZE] += isNew ? 1 : 0;
-    size += isNew ? 1 : 0;
-    return this;
+    return pages[page];
   }
 
-  /** Moves later entries up, so that no search ends early at the gap. */
-  private void remove(int page, long key, long hash) {
-    long[] words = pages[page];
-    @Nullable Object[] values = objects == null ? null : objects[page];
-    int width = values == null ? 2 : 1;
-    int gap = values == null ? (find(words, key, hash) - HEAD) / 2 : find(words, values, key, hash);
-    if (!isUsed(words, values, gap)) {
+  private boolean isFull(long[] words) {
+    return words[SIZE] >= mask - mask / 5;
+  }
+
+  private void put(long key, long number, @Nullable Object object) {
+    if (objects == null) {
+      var _ = swap(key, number);
       return;
     }
-    for (int slot = (gap + 1) & mask; isUsed(words, values, slot); slot = (slot + 1) & mask) {
-      long moved = words[HEAD + width * slot];
-      if (((slot - (int) hash(moved)) & mask) >= ((slot - gap) & mask)) {
-        words[HEAD + width * gap] = moved;
-        if (values == null) {
-          words[HEAD + 2 * gap + 1] = words[HEAD + 2 * slot + 1];
-        } else {
-          values[gap] = values[slot];
-        }
+    long hash = hash(key);
+    int page = page(hash);
+    long[] words = pageToWrite(page);
+    @Nullable Object[] values = objects[page];
+    int slot = find(words, values, key, hash);
+    if (values[slot] != null) {
+      values[slot] = object;
+      if (object == null) {
+        removeObject(words, values, slot);
+      }
+    } else if (object != null && isFull(words)) {
+      grow(page);
+      put(key, 0, object);
+    } else if (object != null) {
+      words[HEAD + slot] = key;
+      values[slot] = object;
+      words[SIZE]++;
+      size++;
+    }
+  }
+
+  /** Moves later entries up, so that no search ends early at the gap. So does the next. */
+  private void removeNumber(long[] words, int removed) {
+    int gap = removed;
+    for (int slot = (gap + 1) & mask; words[HEAD + 2 * slot + 1] != 0; slot = (slot + 1) & mask) {
+      if (mayMove(words[HEAD + 2 * slot], slot, gap)) {
+        words[HEAD + 2 * gap] = words[HEAD + 2 * slot];
+        words[HEAD + 2 * gap + 1] = words[HEAD + 2 * slot + 1];
         gap = slot;
       }
     }
-    words[HEAD + width * gap] = 0;
-    if (values == null) {
-      words[HEAD + 2 * gap + 1] = 0;
-    } else {
-      values[gap] = null;
+    words[HEAD + 2 * gap] = 0;
+    words[HEAD + 2 * gap + 1] = 0;
+    removed(words);
+  }
+
+  private void removeObject(long[] words, @Nullable Object[] values, int removed) {
+    int gap = removed;
+    for (int slot = (gap + 1) & mask; isUsed(words, values, slot); slot = (slot + 1) & mask) {
+      if (mayMove(words[HEAD + slot], slot, gap)) {
+        words[HEAD + gap] = words[HEAD + slot];
+        values[gap] = values[slot];
+        gap = slot;
+      }
     }
+    words[HEAD + gap] = 0;
+    values[gap] = null;
+    removed(words);
+  }
+
+  private boolean mayMove(long key, int slot, int gap) {
+    return ((slot - (int) hash(key)) & mask) >= ((slot - gap) & mask);
+  }
+
+  private void removed(long[] words) {
     words[SIZE]--;
     size--;
+    if (++removals > size && pages.length > 1 && size < pages.length * (SLOTS / 32)) {
+      rebuild();
+    }
   }
 
   /** Doubles an only page that is small, and splits any other in two. */
@@ -255,7 +312,7 @@ public final class SharedTable<V> {
       }
     }
     size -= (int) words[SIZE];
-    visit(words, values, (key, number, object) -> put(key, number, object));
+    visit(words, values, this::put);
   }
 
   private static <T> T[] doubled(T[] items) {
@@ -264,10 +321,13 @@ public final class SharedTable<V> {
     return twice;
   }
 
-  private SharedTable<V> rebuilt() {
+  private void rebuild() {
     var table = new SharedTable<V>(edition, objects != null, 8);
-    visit((key, number, object) -> table.put(key, number, object));
-    return table;
+    visit(table::put);
+    pages = table.pages;
+    objects = table.objects;
+    mask = table.mask;
+    removals = 0;
   }
 
   private long[] newPage(long depth) {
@@ -312,10 +372,8 @@ public final class SharedTable<V> {
   }
 
   /** A free slot has key 0. Loading another key's object would make the collector visit it. */
-  private static boolean isUsed(long[] words, @Nullable Object @Nullable [] values, int slot) {
-    return values == null
-        ? words[HEAD + 2 * slot + 1] != 0
-        : words[HEAD + slot] != 0 || values[slot] != null;
+  private static boolean isUsed(long[] words, @Nullable Object[] values, int slot) {
+    return words[HEAD + slot] != 0 || values[slot] != null;
   }
 
   private static long hash(long key) {

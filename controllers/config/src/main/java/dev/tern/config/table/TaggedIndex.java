@@ -75,12 +75,27 @@ public final class TaggedIndex {
     }
   }
 
-  /** The entry must be there. Later ones move up, so that no search ends early at the gap. */
+  /** The entry must be there. */
   public void remove(long tag, long value) {
-    int gap = first(tag);
-    while (value(gap) != value) {
-      gap = next(tag, gap);
+    long entry = (tag & tagBits) | value;
+    int slot = home(tag);
+    while (slots[slot] != entry) {
+      if (slots[slot] == 0) {
+        throw new IllegalStateException("an index lacks an entry");
+      }
+      slot = after(slot);
     }
+    clear(slot);
+  }
+
+  /** Exactly one entry must have the tag. */
+  public void remove(long tag) {
+    clear(first(tag));
+  }
+
+  /** Later entries move up, so that no search ends early at the gap. */
+  private void clear(int removed) {
+    int gap = removed;
     for (int slot = after(gap); slots[slot] != 0; slot = after(slot)) {
       if (distance(home(slots[slot]), slot) >= distance(gap, slot)) {
         slots[gap] = slots[slot];
