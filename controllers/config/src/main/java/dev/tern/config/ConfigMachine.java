@@ -51,7 +51,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -364,10 +363,7 @@ public final class ConfigMachine {
 
   /** Whether a {@link Command.Settle} could free anything. */
   public boolean awaitsSettling() {
-    return state.numbers.awaitsSettling()
-        || state.tombstones.awaitsSettling()
-        || state.moves.awaitsSettling()
-        || !state.successions.open().isEmpty();
+    return new Settling(state).isAwaited();
   }
 
   /**
@@ -375,18 +371,7 @@ public final class ConfigMachine {
    * The machine must have applied its group, if there are such shards.
    */
   public Command.Settle settling(Settled known) {
-    var lagging = new TreeSet<>(known.lagging());
-    // Old reports may list keys that are gone, which would keep every number unsettled.
-    lagging.removeIf(known.away()::own);
-    Stream.concat(switches(), state.tombstones.switches().stream())
-        .map(Resource::key)
-        .filter(known.away()::own)
-        .forEach(lagging::add);
-    // A switch that was registered again since may have had its former key in such a shard.
-    state.successions.open().stream()
-        .filter(each -> each.group() > known.group() && !known.away().isEmpty())
-        .forEach(each -> lagging.add(each.heir()));
-    return new Command.Settle(known.group(), List.copyOf(lagging), known.confirmed());
+    return new Settling(state).command(known);
   }
 
   /** The limit that the log has put into effect, or null if none yet. */
