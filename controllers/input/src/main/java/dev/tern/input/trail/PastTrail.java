@@ -23,8 +23,10 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -46,6 +48,9 @@ public final class PastTrail implements AutoCloseable {
   private static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
   private static final int BLOCK_WEIGHT = 16_384;
 
+  /** So much is written at once. What waited for a second would lengthen the collector's pauses. */
+  private static final int PROMPT_WEIGHT = 4096;
+
   /** While the disk hangs, groups beyond this weight are dropped. */
   private static final int MOST_WEIGHT = 500_000;
 
@@ -66,6 +71,8 @@ public final class PastTrail implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("past").daemon().factory());
 
+  private final AtomicBoolean flushDue = new AtomicBoolean();
+  private volatile boolean started;
   private boolean failing;
   private @Nullable AuditFile open;
   private long openBytes;
@@ -82,6 +89,7 @@ public final class PastTrail implements AutoCloseable {
   }
 
   public void start() {
+    started = true;
     var _ = thread.scheduleWithFixedDelay(() -> Fatal.guard(this::flush), 1, 1, TimeUnit.SECONDS);
     var _ = thread.scheduleWithFixedDelay(() -> Fatal.guard(this::expire), 1, 10, TimeUnit.MINUTES);
   }
@@ -120,6 +128,17 @@ public final class PastTrail implements AutoCloseable {
     if (weight.get() < MOST_WEIGHT) {
       weight.addAndGet(next.weight);
       queue.add(next);
+      if (started && weight.get() >= PROMPT_WEIGHT && flushDue.compareAndSet(false, true)) {
+        flushSoon();
+      }
+    }
+  }
+
+  private void flushSoon() {
+    try {
+      thread.execute(() -> Fatal.guard(this::flush));
+    } catch (RejectedExecutionException _) {
+      // It is closed.
     }
   }
 
@@ -147,6 +166,7 @@ public final class PastTrail implements AutoCloseable {
   }
 
   private synchronized void flush() {
+    flushDue.set(false);
     try {
       for (int left = queue.size(); left > 0; ) {
         List<Queued> run = nextRun();
