@@ -50,7 +50,7 @@ class NeedlessWaitsTest {
       PathUtils.copyDirectory(members.data(leader), root.resolve("old"));
       long saved = members.log(leader).status().lastIndex();
       // Its lease lasts for 15 s.
-      Sequencer sequencer = members.part(leader, "sequencer", Sequencer.class);
+      Sequencer sequencer = members.fieldOf(leader, Sequencer.class, "leadership", "sequencer");
       members.part(leader, "loop", Loop.class).execute(sequencer::appendEmpty);
       members.await("the entry", () -> members.log(leader).status().lastIndex() > saved);
       members.stop(leader);

@@ -256,7 +256,7 @@ class SnapshotTransferTest {
 
   /** Afterwards none is being written, and the log so far makes none due, even for an offer. */
   private void settleSnapshots(String name) {
-    SnapshotSchedule schedule = members.part(name, "schedule", SnapshotSchedule.class);
+    SnapshotSchedule schedule = members.fieldOf(name, SnapshotSchedule.class, "offers", "schedule");
     long longAgo = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
     schedule.loaded(0, longAgo);
     members.await("the snapshot's end", () -> !schedule.nearlyWritten(longAgo));

@@ -471,7 +471,7 @@ class WitnessedTest {
     long before = folder.promises().log().index();
     members
         .part("a", "loop", Loop.class)
-        .execute(members.part("a", "sequencer", Sequencer.class)::appendEmpty);
+        .execute(members.fieldOf("a", Sequencer.class, "leadership", "sequencer")::appendEmpty);
     members.await("the entry", () -> folder.promises().log().index() > before);
     var disk = folder.promises();
     long index = disk.log().index();
