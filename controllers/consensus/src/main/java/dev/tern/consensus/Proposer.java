@@ -104,6 +104,9 @@ final class Proposer<R> {
   private long lastSent;
   private volatile @Nullable Straggler straggler;
 
+  /** Why the member has stopped, if it has. */
+  private volatile @Nullable String stopped;
+
   Proposer(Loop loop, LongSupplier clockNanos, long process, int maxPending, Route route) {
     this.loop = loop;
     this.clockNanos = clockNanos;
@@ -125,7 +128,11 @@ final class Proposer<R> {
       return;
     }
     admitted.add(proposal);
-    wakeSoon();
+    if (stopped == null) {
+      wakeSoon();
+    } else {
+      refuseUnsent(stopped);
+    }
   }
 
   private void wakeSoon() {
@@ -198,6 +205,9 @@ final class Proposer<R> {
 
   private void wake() {
     wakeQueued.set(false);
+    if (stopped != null) {
+      return;
+    }
     refuseStale(clockNanos.getAsLong());
     for (Proposal<R> next; inWindow.get() < window && (next = admitted.poll()) != null; ) {
       inWindow.incrementAndGet();
@@ -294,11 +304,21 @@ final class Proposer<R> {
     }
   }
 
+  /** No tick follows, so whoever proposes from now on gives the refusal itself. */
+  void stop(String reason) {
+    stopped = reason;
+    giveUpAll(reason);
+  }
+
   void giveUpAll(String reason) {
+    refuseUnsent(reason);
+    pending.keySet().forEach(number -> giveUp(number, reason));
+  }
+
+  private void refuseUnsent(String reason) {
     for (Proposal<R> unsent; (unsent = admitted.poll()) != null; ) {
       finish(unsent, new Outcome.Refused<>(new Rejection(Kind.UNAVAILABLE, reason)));
     }
-    pending.keySet().forEach(number -> giveUp(number, reason));
   }
 
   private void giveUp(long number, String reason) {

@@ -508,7 +508,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     closed = true;
     String reason = availability.stop();
     follow(null, null);
-    proposers.each(it -> it.giveUpAll(reason));
+    proposers.each(it -> it.stop(reason));
     barriers.refuseAll(reason);
     node.shutdown();
   }

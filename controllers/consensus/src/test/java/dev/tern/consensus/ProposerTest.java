@@ -68,6 +68,14 @@ class ProposerTest {
   }
 
   @Test
+  void aProposalThatComesJustAfterTheMemberHasStoppedIsRefused() {
+    proposer.follow(null);
+    proposer.stop("it is stopping");
+    proposer.propose(new byte[1], false, outcomes::add);
+    assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Unknown.class, Outcome.Refused.class);
+  }
+
+  @Test
   void aLongCommandThatWasGivenUpStragglesUntilItIsAppliedOrMayBeLost() {
     var bytes = new byte[ReplicatedLog.LONG_COMMAND_BYTES];
     for (Runnable end :
