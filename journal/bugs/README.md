@@ -640,6 +640,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [silent-resolvers-stop-own-names](silent-resolvers-stop-own-names.md): Silent resolvers cost a guest its tenant's own names, and its metadata
 - [silent-server-stops-every-status](silent-server-stops-every-status.md): One silent Neutron server stopped the statuses of all projects
 - [slow-agent-judges-too-early](slow-agent-judges-too-early.md): An agent that started slowly judged a shared address too early
+- [slow-clocks-shut-out-the-last-disk](slow-clocks-shut-out-the-last-disk.md): Two empty members whose clocks were behind ignored the last disk for good
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
 - [slow-follower-evicts-healthy-replicas](slow-follower-evicts-healthy-replicas.md): A slow follower and the leader fight over the map
 - [slow-link-backup-fails](slow-link-backup-fails.md): `tern backup` could not succeed over a slow line

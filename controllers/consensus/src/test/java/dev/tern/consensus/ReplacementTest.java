@@ -227,6 +227,26 @@ class ReplacementTest {
         .isEqualTo(members.fieldOf("b", MemberLives.class, "gateRunner", "lives").of("b"));
   }
 
+  /** To the last disk, the others' former lives are then the later ones. */
+  @Test
+  void emptyMembersWhoseClocksAreBehindHearTheLastDisk() throws IOException {
+    members.read("c");
+    members.losePower();
+    members.wipe("a");
+    members.wipe("b");
+    try (var folder =
+        new DataFolder(members.data("c"), members.cluster.member("c"), false, 1 << 20)) {
+      var lives = new HashMap<>(folder.livesAtStart());
+      List.of("a", "b").forEach(name -> lives.merge(name, 1L << 50, Long::sum));
+      folder.saveLives(lives);
+    }
+    members.start("a", "b");
+    members.await("a link", () -> members.part("a", "peers", Peers.class).link("b") != null);
+    members.start("c");
+    members.vouchOnceAsked("c");
+    assertThat(members.read("a")).startsWith("before");
+  }
+
   private void letCMeetARivalOfB() throws IOException {
     try (var folder =
         new DataFolder(members.data("c"), members.cluster.member("c"), false, 1 << 20)) {

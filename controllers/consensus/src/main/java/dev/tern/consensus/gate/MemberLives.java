@@ -99,6 +99,17 @@ public final class MemberLives {
         });
   }
 
+  /**
+   * Takes only what a peer knows of this member's name, and only without proof. A life that was
+   * drawn by a slow clock would otherwise make every disk that knows the former one seem to have
+   * met a rival.
+   */
+  public void outbid(Map<String, Long> theirs) {
+    if (lacksProof()) {
+      learn(Map.of(self, theirs.getOrDefault(self, 0L)));
+    }
+  }
+
   /** Whether to learn of this later life under its own name would be the end of this process. */
   public boolean wouldYieldTo(long life) {
     return !lacksProof() && !mayBeOver(life);

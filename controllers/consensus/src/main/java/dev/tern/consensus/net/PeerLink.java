@@ -452,9 +452,11 @@ public final class PeerLink implements LinkHandler {
         return;
       }
       Map<String, Long> believed = peers.vouchedFor(name) ? theirs : Map.of(name, life);
+      peers.lives().outbid(believed);
       boolean unproven = isUnproven(succeeds != life || life < known);
       if (unproven && peers.bringsRival(this, believed, false)) {
         close(RIVAL);
+        peers.reviewLinks();
         return;
       }
       // First, or two that have rebooted would each be kept waiting for knowing of the other.
