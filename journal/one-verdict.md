@@ -36,6 +36,41 @@ These are twelve such floods of 11 s, with a log of 11,000 or 60,000 a second, a
 The failed row passed all 126 cases of the model, and then failed `OverloadTest` twice, with a p99 of 1.2 and 1.4 s. Its record showed whole batches refused together, at the age of their neighbours' 200s.
 The last row's cause: a turn lapsed after 250 ms, a newcomer took the room, and the change was deferred again until its 4.1 s were up. That fits the thousandth at 4.2 s in real runs, but no trace caught one.
 
+`OverloadTest` then ran twice, on 24 cores of a busy machine. In its four cases, refusals had a p99 of 0.73 to 0.84 s, and the slowest of 415,000 took 1.01 s.
+
+## At full size
+
+Each row is one run on a 32-core virtual machine, and the checker passed in all. Times are in seconds. **Waited** is how long the virtual cores waited for their host.
+
+### Overloads
+
+`tern bench --scenario flood --targets logical:all --rate 1500` gives each logical controller one core and slows it. The fault `slow` alone still let 15,000 a second through with no 429.
+
+| `--peak`, for 12 s or the last for 20 | Waited | Sent; saved a second | Slowest accepted | 429s | Slowest 429 | Calm after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24,000 | 5 | 40,691; 14,704 | 2.0 | 296,952 | 0.78 | 2 |
+| 22,056 | 1 | 38,837; 14,710 | 2.1 | 263,932 | 0.81 | 1 |
+| 16,337 | 1 | 21,950; 15,217 | 2.0 | 86,708 | 0.78 | 0 |
+
+The last run had no 429 in its last 7 s, so that cluster's capacity is at least 16,300, and **a flood gets at most 90% of it.**
+The saved rate swings between 8,000 and 25,000 every two or three seconds. By the traces, admission closes while a long step reports nothing, and the layer then has little to do. That is the price of going by the speed since the oldest work was saved.
+
+### 20,000 a second
+
+| Code | Warm-up; measured | Waited | 429s in all; measured | Measured p99 | Slowest from the first sending | Caught up at second |
+| --- | --- | --- | --- | --- | --- | --- |
+| before, the machine's first run | 10; 25 | 29 | 111,702; 8,962 | 5.8 | 3.4 | 27 |
+| before | 25; 15 | 3 | 5,685; 0 | 0.17 | not kept | 11 |
+| after, the machine's first run | 10; 20 | 10 | 138,983; 9,136 | 8.1 | 5.0 | 29 |
+| after | 10; 20 | 11 | 75,529; 18 | 0.68 | 1.7 | 12 |
+| after, beside eight busy loops | 0; 25 | 4 | 47,597 | 6.4 | 4.7 | 26 |
+
+**The warm row's misses are the cold start's backlog.** Once that is gone, no run had a 429. Cold code saves 4,000 to 13,000 a second for the first five seconds, so up to 80,000 changes are owed by the tenth.
+The cluster then saves 23,000 to 30,000 a second, and needs up to 20 s more. The host is not the cause, but a machine's first run was the slowest both times.
+
+Two things feed that backlog, and neither was timed alone. The cold controllers give up to 22,000 refusals a second. And copies add a tenth to a quarter to the log's work: in one run, 95% of them were sent within a second, so because a controller had answered nothing for 150 ms.
+In a cold start's first four seconds, up to 1,090 refusals took over a second, nearly all under 1.6 s. One run had some of 4.2 s, sent in its first second.
+
 ## What else failed
 
 - **Resubmitting with `AT_ONCE`,** so that a turn binds. That ticket also puts the change down to Tern in the audit trail.

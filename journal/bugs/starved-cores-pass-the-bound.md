@@ -12,5 +12,6 @@ At CI's size, on four cores beside a build and a test of real switches, three ov
 Each input controller may also have 128 changes on their way to the log at any speed. One that is found large can be refused only once it has come back from there.
 
 **Fix.** None. No admission keeps a bound on time for a process that may not run. Halving the allowance from 256 keeps the bound in the model at 60 changes a second, and not at 25. Impatient clients on cores of their own did no harm.
+With busy loops on a quarter of the cores, [a cold 20,000 a second kept the bound](../one-verdict.md#20000-a-second) from the first sending, in one run.
 
 **Test.** `SlowdownsTest.soItIsWhenTheyRunEvenLess`, which is expected to fail.
