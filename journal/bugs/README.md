@@ -483,6 +483,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [prune-lists-a-tenant-twice](prune-lists-a-tenant-twice.md): `apply --prune` failed if a tenant's name had a combining accent
 - [prune-rerun-never-sees-up](prune-rerun-never-sees-up.md): The repeat of `apply --prune --wait-up` under its key said that a running port was not up
 - [prune-skips-emptied-tenant](prune-skips-emptied-tenant.md): `--prune` chose the wrong tenants and files
+- [put-back-table-gets-a-replayed-group](put-back-table-gets-a-replayed-group.md): After a restart of everything, a table that was put back by hand was written to a group older than it had held
 - [quarantine-is-overwritten](quarantine-is-overwritten.md): The driver enabled a port that had just been put in quarantine
 - [quiet-cluster-keeps-its-answers](quiet-cluster-keeps-its-answers.md): In a quiet cluster a full room for kept answers stayed full for hours
 - [racing-ports-overfill-a-virtual-ip](racing-ports-overfill-a-virtual-ip.md): Two Neutron requests at once could put a 17th port on a virtual IP

@@ -69,6 +69,9 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   /** Those of a store that has just come to serve, until it moves on. */
   private @Nullable MissedUpdates missed;
 
+  /** Null once the drivers may write. */
+  private @Nullable StartingFloor floor;
+
   private int pinger;
   private long idleTicks;
   private boolean queuedWrites;
@@ -78,6 +81,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
     this.store = store;
     this.nodeSpeed = new NodeSpeed(context.pace.takeoverTicks());
     this.commitPoints = new CommitPoints(context.loop, context.inputs, loaded.cluster());
+    this.floor = new StartingFloor(commitPoints, context.loop.nanoTime());
     this.byShard = new Fleet[shardCount];
     this.position = loaded;
     chains.add(loaded.group(), loaded.chain());
@@ -190,6 +194,10 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   /** Hands the drivers what they are waiting for. Call it only between groups. */
   void flush() {
     commitPoints.poll();
+    if (floor != null && floor.reached(whole(), context.loop.nanoTime())) {
+      floor = null;
+      drivers.forEach(Driver::beginWriting);
+    }
     drivers.forEach(Driver::flush);
   }
 

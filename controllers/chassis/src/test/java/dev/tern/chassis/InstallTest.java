@@ -23,8 +23,11 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One switch's life, with both replicas well. Tenant 1 is on switches 1 and 2, tenant 2 on 4. */
 class InstallTest {
@@ -116,6 +119,43 @@ class InstallTest {
     assertThat(onlyLagging().reason()).contains("commit point");
     bed.leaderAnswers = true;
     bed.converge();
+  }
+
+  /** The logical node that is left is behind, as during a replay of the log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatHasJustLoadedWritesNoGroupBelowTheCommitPoint(boolean loadsThePutBackGroup) {
+    var saved = bed.machine(1).saveByHand();
+    if (loadsThePutBackGroup) {
+      bed.pinSnapshots();
+    }
+    bed.plug(7, 1, 71);
+    bed.converge();
+    bed.starve("logical-1");
+    long held = bed.plug(7, 1, 72);
+    bed.until(() -> bed.machine(1).version().group() == held);
+    List.of("logical-0", "chassis-0", "chassis-1").forEach(name -> bed.hosts.get(name).kill());
+    bed.machine(1).replaceByHand(saved);
+    int commits = bed.commits;
+
+    bed.start("chassis-0");
+    bed.start("chassis-1");
+    bed.until(() -> bed.ready("chassis-0"));
+    bed.world.run(ofSeconds(8));
+
+    assertThat(bed.commits).isEqualTo(commits);
+  }
+
+  @Test
+  void withoutALeaderANodeThatHasJustLoadedStillRepairs() {
+    bed.plug(7, 1, 71);
+    bed.converge();
+    bed.leaderAnswers = false;
+    bed.start("chassis-0");
+    bed.start("chassis-1");
+    var rules = Set.copyOf(bed.machine(1).rules());
+    bed.machine(1).deleteByHand(rules.iterator().next());
+    bed.until(() -> bed.machine(1).rules().equals(rules));
   }
 
   @Test

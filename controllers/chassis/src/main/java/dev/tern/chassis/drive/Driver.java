@@ -99,6 +99,9 @@ public final class Driver {
   /** When the current batch of work began. */
   long now;
 
+  /** Until then, switches are only read. */
+  boolean mayWrite;
+
   boolean leaderless;
   Assignment assignment;
   private @Nullable Tick tick;
@@ -166,6 +169,16 @@ public final class Driver {
     outlet.partitions.remove(partition);
     post(Objects.requireNonNull(partition.takeBatch(listener.head())));
     post(() -> partitions.remove(partition));
+  }
+
+  /** From the next flush on. */
+  public void beginWriting() {
+    outlet.partitions.forEach(SwitchPartition::hurry);
+    post(
+        () -> {
+          mayWrite = true;
+          partitions.forEach(SwitchPartition::stirAll);
+        });
   }
 
   /** Hands over what is urgent. Call it only between groups. */
@@ -278,8 +291,10 @@ public final class Driver {
         toDecide.get(i).decide();
       }
       toDecide.clear();
-      smallBundles.call();
-      bulkyBundles.call();
+      if (mayWrite) {
+        smallBundles.call();
+        bulkyBundles.call();
+      }
       SwitchControl next = allowance.nextInLine();
       if (next != null) {
         next.stir();

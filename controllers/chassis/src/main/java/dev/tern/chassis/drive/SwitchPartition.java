@@ -252,6 +252,10 @@ public final class SwitchPartition {
     return toTick.stream().allMatch(SwitchControl::quiet);
   }
 
+  void stirAll() {
+    switches.values().forEach(SwitchControl::stir);
+  }
+
   /** Visits only the switches that have something going on. */
   void tick() {
     toTick.removeIf(control -> !control.tick());
