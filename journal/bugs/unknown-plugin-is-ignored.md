@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It lists what it knows instead, and does not start beside another release, service plugin or extension driver.
 
 **Test.** `test_setups`. It runs in Neutron 26 and 29 too, and a real 29 with `pvlan` was seen to refuse its start. Of ML2's own extensions, only known ones are offered.
+
+**Since then** the driver knows the plugin `pvlan`, starts beside it, and refuses a private VLAN with a 400. `SetupTest.test_no_network_becomes_a_private_vlan` runs on Neutron 29.

@@ -11,6 +11,7 @@ from typing import Any, Iterator
 
 import sqlalchemy as sa
 from neutron_lib import constants, exceptions
+from neutron_lib.callbacks import events, registry, resources
 from sqlalchemy import event, orm
 
 from networking_tern import model
@@ -80,6 +81,14 @@ def install() -> None:
     event.listen(orm.Session, 'do_orm_execute', _executing)
     event.listen(orm.Session, 'before_commit', _committing)
     event.listen(orm.Session, 'after_transaction_end', _ended)
+    for moment in events.PRECOMMIT_CREATE, events.PRECOMMIT_UPDATE:
+        registry.subscribe(_refuse_private_vlans, resources.NETWORK, moment)
+
+
+def _refuse_private_vlans(resource: str, moment: str, trigger: Any, payload: Any) -> None:
+    """Their table also has the networks that say no. A port can have a role only on one that says yes."""
+    if (payload.request_body or {}).get('pvlan'):
+        raise NotSupported(what='private VLANs')
 
 
 class _Changes:

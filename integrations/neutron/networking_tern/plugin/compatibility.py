@@ -13,7 +13,7 @@ _RELEASES = {'21': 'Zed', '26': '2025.1', '29': '2026.2'}
 _SERVICE_PLUGINS = {
     *constants.DEFAULT_SERVICE_PLUGINS, 'tern-router', 'qos', 'port_forwarding', 'network_segment_range',
     # `capture` refuses each of their resources.
-    'local_ip', 'log', 'metering'}
+    'local_ip', 'log', 'metering', 'pvlan'}
 _EXTENSION_DRIVERS = {
     'port_security', 'qos', 'dns',
     # These only keep records for others, such as Designate and Nova.

@@ -1,6 +1,8 @@
 """Neutron starts with the set-ups that are known to work, and with no other."""
+import importlib.metadata
 import re
 import sys
+import unittest
 
 from tests.cloud import hypervisors
 from tests.cloud.api import PORT, Project, Rejected
@@ -43,6 +45,15 @@ class SetupTest(CloudTest):
 
     def test_it_names_a_release_that_it_does_not_know(self):
         self.assertRaisesRegex(AssertionError, 'does not know Neutron 99', self.start, LATER_RELEASE)
+
+    @unittest.skipIf(int(importlib.metadata.version('neutron').partition('.')[0]) < 29,
+                     'Neutron has no private VLANs yet')
+    def test_no_network_becomes_a_private_vlan(self):
+        project = self.start(service_plugins='tern-router,pvlan')
+        network = project.create('network', pvlan=False)
+        self.assertRaisesRegex(Rejected, 'private VLANs', project.create, 'network', pvlan=True)
+        self.assertRaisesRegex(Rejected, 'private VLANs', project.update, 'network', network, pvlan=True)
+        self.assertFalse(project.show('network', network)['pvlan'])
 
     def test_guests_boot_beside_all_that_the_manual_lists(self):
         plugins, drivers = (re.findall('`(.+?)`', re.search(rf'\| {what} \|(.*)', MANUAL)[1])
