@@ -658,6 +658,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part
 - [snapshot-hides-the-loss](snapshot-hides-the-loss.md): A snapshot past a lost entry hides its receipt
 - [snapshot-leaves-no-receipt](snapshot-leaves-no-receipt.md): A change that only a snapshot has gets no receipt
+- [sole-founder-takes-itself-for-an-old-copy](sole-founder-takes-itself-for-an-old-copy.md): A sole founder could take one confused replica for proof of a loss
 - [sound-switch-counts-as-lost](sound-switch-counts-as-lost.md): Sound gateways and members were saved as down on one replica's or one tier's word
 - [spare-enabled-skips-unseen-guests](spare-enabled-skips-unseen-guests.md): `spare_enabled` guarded nothing on a switch that awaited adoption
 - [spare-running-misses-port-coming-up](spare-running-misses-port-coming-up.md): `spare_running` cut off a port that had read as up

@@ -54,7 +54,6 @@ final class RestartGateRunner implements RestartGate.Effects, MemberLives.Effect
   private final String self;
   private final List<String> listed;
   private volatile List<String> lastMembers = List.of();
-  private final boolean hadLog;
   private final long startedMillis = System.currentTimeMillis();
   private @Nullable String lackOfMost;
   private boolean noteAwaitsWitness;
@@ -87,7 +86,6 @@ final class RestartGateRunner implements RestartGate.Effects, MemberLives.Effect
     lives = new MemberLives(self, folder.livesAtStart(), gate, this);
     peers.certificates.recall(folder.certificates());
     era = Eras.of(folder.promises().term());
-    hadLog = !folder.promises().log().equals(LogEnd.EMPTY);
   }
 
   List<String> members() {
@@ -153,7 +151,8 @@ final class RestartGateRunner implements RestartGate.Effects, MemberLives.Effect
 
   /** Where old copies of all disks would have passed the gate, one witness is enough. */
   void doubt(LogDoubt doubt, boolean corroborated) {
-    boolean cold = hadLog && !gate.confirmed() && System.nanoTime() - openedNanos < RECENT_NANOS;
+    boolean cold =
+        folder.hadLog() && !gate.confirmed() && System.nanoTime() - openedNanos < RECENT_NANOS;
     if ((corroborated || cold) && peers.doubt().era() < doubt.era()) {
       LOG.error("the log has lost saved changes: {}", doubt.evidence());
       orStop(() -> folder.saveDoubt(doubt));
