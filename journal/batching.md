@@ -86,3 +86,20 @@ Now, once 64 small groups in a row have taken over 8 ms, up to five may be in fl
 
 Unless `min_group_interval_us` is set, there is no rest up to 400 changes a second, and 0.5 ms from 1,200, which a change to a tenant on 256 switches skips.
 It grows past 3,000 a second, and past six logical and chassis controllers.
+
+## A longer rest buys too little
+
+The controllers took 0.83 times 0.7.0's cores, and were to take 0.75. The guess was that a rest of 1.5 ms would close the gap, as the table in [cheap groups](cheap-groups.md#method) suggested.
+`8e6c6517` with that one number changed ran `tern bench --duration 20s` in turn with 0.7.0, on a fresh 32-core virtual machine. The checker always passed.
+
+| | 0.7.0 | With 1.5 ms |
+| --- | --- | --- |
+| Cores: all | 11.0, 10.9, 11.0 | 9.4, 8.9, 9.3 |
+| input; logical; chassis, medians | 4.04; 1.24; 5.66 | 3.16; 0.93; 5.17 |
+| Install p50, ms | 8.1, 6.2, 5.4 | 8.6, 4.9, 5.2 |
+| Install p99, ms | 24.5, 20.1, 19.1 | 25.3, 12.9, 13.5 |
+| Acknowledgement p50, ms | 8.0, 6.5, 5.9 | 11.8, 8.0, 8.4 |
+| Waited for the host, s | 108, 46, 30 | 165, 7, 9 |
+
+That is 0.85 times. The input layer's 0.78 is what it had with 0.5 ms on another host; the two rests were not run side by side. The rest stays at 0.5 ms.
+The chassis layer is over half of the cores, and its bundles do not get fewer: 2.2 million in each run. Three fifths of a driver's time is the kernel's, so 0.75 would take about half of all the Java in that layer.

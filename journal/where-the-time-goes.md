@@ -91,7 +91,7 @@ The two ran `tern bench --duration 15s` in turn, with seeds 41 to 43, on the sam
 | Memory, GB | 6.0, 6.4, 6.4 | 4.9, 4.9, 4.9 | 0.77 |
 | Rules, millions | 5.9 | 4.9 | 0.83 |
 
-The median has room now, so a longer rest between groups may buy cores. That has not been tried.
+The median has room now, but [a longer rest between groups](batching.md#a-longer-rest-buys-too-little) buys too little.
 In one profile from before this work, the drivers took 3.7 of 10.7 cores, three fifths of it in the kernel, and their Java was flat.
 
 `--scenario backlog --hold 1s --duration 20s --warm-up 5s` passed the checker with no 429, once: the first install came after 4.9 s, and the last after 6.8.
