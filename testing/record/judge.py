@@ -289,7 +289,7 @@ class Judge:
                     send,
                 )
                 if send["status"] in (429, 503):
-                    self.check("a refusal says when to retry", (send["retry_after"] or "").isdigit(), send)
+                    self.check("a refusal says when to retry", (send.get("retry_after") or "").isdigit(), send)
             if revision:
                 self.check(
                     "an error applies nothing",
