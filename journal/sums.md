@@ -57,6 +57,30 @@ These are single runs in this order, on one fresh machine of 32 cores, with sums
 
 The first run also paid for the machine's untouched memory.
 
+### Against 0.7.0
+
+These took turns on another fresh machine, with seeds 1 to 3, at `cf4cdbac`. That has all changes since 0.7.0, so the gain is not that of the sums alone. The machine waited 0.5 to 3 s a run, and 12 s in the first of this version.
+
+| `--hold 6s --peak 20000 --duration 26s --warm-up 3s` | 0.7.0 | Now | Of the medians |
+| --- | --- | --- | --- |
+| The first install, s | 8.4, 8.3, 7.9 | 6.5, 6.0, 5.6 | 0.73 |
+| All 120,000, s | 22.5, 19.9, 23.2 | 16.6, 14.5, 13.3 | 0.64 |
+| Changes that the checker found late | 9,101, 9,457, 6,729 | **19**, 0, 0 | |
+| 429s, thousands | 214, 153, 184 | 26, 0, 0 | |
+
+In the run that failed, the last chassis node loaded only after 7.3 s, beside the first changes. Its late changes were not kept.
+
+### The giant
+
+`--scenario giant --giant-steps kill --targets chassis:all --hold 1s` has 100,000 ports and 201 million rules on 1,000 switches. Each row is one run, and the checker passed. Times include the second of the outage.
+
+| | Million rules read a second | The giant's slowest change, s: written; `installed` | Others' slowest, s |
+| --- | --- | --- | --- |
+| Sums, with the checker's bound lifted | 20 | 7.7; 13.0 | 5.1 |
+| and `ListedRules` | 40 to 50 | 7.2; 9.7 | 4.5 |
+
+The nodes have loaded after 3 s, and the reading takes 5 more on eight or nine cores. It moves about 30 GB, so 3 s in all is out of reach while every rule must be listed.
+
 ## What else was tried
 
 - **Open** lets changes in once the log is ready, without waiting for the chassis layer. The cores are full by then, so it only reorders the work: in one run the last chassis node loaded 2 s later.

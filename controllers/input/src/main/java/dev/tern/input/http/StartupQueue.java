@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a flood of changes waits, unparsed, for a starting controller and for the layers below it.
- * Refusing them would bring the next ones at once, on cold code. Saving them would have those
- * layers load a state that runs away, and then read every table before they write to it. A
+ * Refusing them would bring the next ones at once, on cold code. Letting them in would slow those
+ * layers' load, and admission would refuse many for want of progress: see journal/sums.md. A
  * controller that meets no flood before its log is ready holds nothing back. Thread-safe.
  */
 public final class StartupQueue {
