@@ -66,6 +66,8 @@ QEMU's RARP goes to the uplink. Until the binding has moved, the destination sto
 
 `ProviderNetworkTest` has real stacks, behind a second bridge that adds and checks the tags. `ProviderModelTest` plays the packet model with half of the guests on two VLANs that have the same addresses.
 It is a run of its own, so that the other's seeds keep their stories. It does not draw two tenants on one VLAN. It found that a trace asked for the physical router on a subnet that has Tern's.
+It also found that a guest's TCP connection to a machine died when an unrelated ingress rule was revoked. A gateway's vouched answer tells a port that its peer is the outside, and a machine's cannot, so the connection stayed a guess and was contested. Now the SYN itself settles that.
+A UDP flow that the groups allow in both directions is still contested, as between two switches that have both forgotten.
 
 ## What is left
 

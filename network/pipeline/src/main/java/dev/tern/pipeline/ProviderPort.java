@@ -34,11 +34,14 @@ import java.util.stream.Stream;
  */
 record ProviderPort(
     Port port, Port.Binding here, SubnetRecipe.Segment subnet, PhysicalSegment segment) {
-  /** Stands for the network of a packet that leaves. No guest can address a frame there. */
-  private static final long BEYOND = 1L << 31;
+  /**
+   * The network of a packet that leaves: the outside, so that a SYN settles who its connection is
+   * with. No machine could vouch for that later. No guest can address a frame there.
+   */
+  private static final long BEYOND = 0;
 
   /** The same, once it has been offered to this switch's outside addresses. */
-  private static final long OFFERED = BEYOND + 1;
+  private static final long OFFERED = 1L << 31;
 
   /** Of a MAC. The filter writes its notes into the byte above them. */
   private static final int LOW_BITS = Packets.MULTICAST_BIT;

@@ -52,7 +52,7 @@ public final class RuleEstimate {
   private static final int LOCAL_PER_SEGMENT6 = 13;
   private static final int LOCAL_PER_SEGMENT_PAIR = 5;
   private static final int LOCAL_PER_SEGMENT_ROUTER = 20;
-  private static final int SHARED_PER_SEGMENT = 4;
+  private static final int SHARED_PER_SEGMENT = 5;
 
   /** These stand in for a group or a switch in {@link #counts}; no key is below 1. */
   public static final int ANY_GROUP = 0;

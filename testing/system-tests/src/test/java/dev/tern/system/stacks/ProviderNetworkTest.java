@@ -300,15 +300,25 @@ class ProviderNetworkTest {
     assertThat(pings("lab", "10.0.1.3", Site.PATIENCE_SECONDS)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"10.0.1.2", "10.0.2.2"})
+  void aGuestsCallToAMachineOutlivesItsIngressRules(String ip) {
+    provide("lab", 100);
+    attachRouter();
+    Vm vm = site.vm("red", "vm", ip, "hv-2", ALL_OUT, ALL_IN);
+    Connection call = connect(vm.device(), ip, "lab", NEAR, 443).orElseThrow();
+    assertThat(call.ways()).allMatch(way -> way.carries(10_000));
+
+    vm.port().allow(ALL_OUT);
+    assertThat(call.ways()).allMatch(way -> way.carries(10_000));
+    vm.port().allow(ALL_IN);
+    assertThat(Connection.leaking(call.ways())).isEmpty();
+  }
+
   @Test
   void nothingPosesAsAPortThroughARouter() {
     provide("flat", null);
-    site.install(
-        """
-        {'op':'put','kind':'router','tenant':'red','name':'r'},
-        {'op':'patch','kind':'subnet','tenant':'red','name':'a','router':'r','gateway_ip':'10.0.1.254'},
-        {'op':'put','kind':'network','tenant':'red','name':'b'},
-        {'op':'put','kind':'subnet','tenant':'red','name':'b','network':'b','router':'r','cidr':'10.0.2.0/24'}""");
+    attachRouter();
     Vm vm = site.vm("red", "vm", "10.0.2.2", "hv-0", ALL_IN);
     site.port("red", "member", "10.0.1.3").bind("hv-2");
     vm.run("ip address flush dev eth0");
@@ -427,6 +437,15 @@ class ProviderNetworkTest {
   private static void provide(String machine, Integer vlan) {
     declare(machine, vlan);
     site.install(join("red", machine));
+  }
+
+  private static void attachRouter() {
+    site.install(
+        """
+        {'op':'put','kind':'router','tenant':'red','name':'r'},
+        {'op':'patch','kind':'subnet','tenant':'red','name':'a','router':'r','gateway_ip':'10.0.1.254'},
+        {'op':'put','kind':'network','tenant':'red','name':'b'},
+        {'op':'put','kind':'subnet','tenant':'red','name':'b','network':'b','router':'r','cidr':'10.0.2.0/24'}""");
   }
 
   private static String join(String tenant, String machine) {
