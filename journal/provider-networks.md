@@ -62,6 +62,16 @@ The agent asked for a neighbour from the packet's source address, which here is 
 What enters from the wire goes through `LOCATE`, so either switch relays it as it would a neighbour's packet. Delivering it at once on the destination would be one hop shorter, but a neighbour there sends before the guest has moved.
 QEMU's RARP goes to the uplink. Until the binding has moved, the destination stores no SYN, so the guest's SYN-ACK is an unproven reply. No machine can prove it, so an arriving port may send those.
 
+## Under Neutron
+
+Each flat or VLAN network is an external network in Tern. If it is not external in Neutron, it is open only to its own project. An external one gets a provider network only while it has guests, since their subnets must keep to more rules, and older networks would have gone into `ERROR`.
+
+Release 0.7.0 had operators label an uplink with the network's id, and that must go on working, also for a new network. So the driver asks the gateways for both labels, and a network uses the shared uplinks until one of its own is heard.
+An option would have been simpler, but wrong by default for either the old clouds or the new. For this, ports follow their external network to another label or VLAN, which the first build refused.
+An agent reports only a label's hash, and a binding may come before Tern has the network. So `/v1/datapaths` takes the names to look for. A host whose agent is not heard binds, since a failed binding outlasts the outage.
+
+The move from OVN still refuses guests on these networks, since its steps give only gateways an uplink.
+
 ## Tests
 
 `ProviderNetworkTest` has real stacks, behind a second bridge that adds and checks the tags. `ProviderModelTest` plays the packet model with half of the guests on two VLANs that have the same addresses.

@@ -8,6 +8,8 @@ def require_current() -> None:
     """A server without them would fail every binding, which cuts guests off."""
     with snapshot.transaction() as db:
         missing = _TABLES - set(db.column('SHOW TABLES'))
+        if not missing and 'shared' not in db.column('SHOW COLUMNS FROM tern_uplinks'):
+            missing = {'tern_uplinks.shared'}
     if missing:
         raise RuntimeError(f"Neutron's database lacks {', '.join(sorted(missing))}. Run: "
                            'neutron-db-manage --subproject networking-tern upgrade heads')

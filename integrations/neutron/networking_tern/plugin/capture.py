@@ -19,7 +19,7 @@ from networking_tern.db import liveness, marks
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key, Unsupported
-from networking_tern.translate import admission, forwardings, ipv6, networks, ports, scope, services
+from networking_tern.translate import admission, forwardings, ipv6, ports, scope, segments, services
 
 # For each table, the kinds of resource that a row belongs to, and the columns that name them.
 _WATCHED = {
@@ -122,6 +122,14 @@ class _Changes:
     def note_use(self, table: str, row: Any) -> None:
         if table != 'networkrbacs' or row.action == 'access_as_shared':
             self.repurposed.add(getattr(row, _USES[table]).lower())
+
+    def note_leaving(self, connection: Any, port: Any) -> None:
+        """An external network's last guest takes its subnets out of Tern."""
+        db, network = Snapshot(connection, locking=True), port.network_id.lower()
+        if ports.is_guests(port) and segments.is_external(db, network):
+            subnets = (Key(model.SUBNET, subnet.id) for subnet in db.rows('subnets', network_id=network))
+            for key in Key(model.EXTERNAL_NETWORK, network), *subnets:
+                self.former_holders.setdefault(key, set())
 
     def note_cascade(self, connection: Any, table: Any, row: Any) -> None:
         """Notes what the database will delete with a row. Neutron has not loaded all of it."""
@@ -232,12 +240,12 @@ def _updating(mapper: Any, connection: Any, row: Any) -> None:
         db = Snapshot(connection, locking=True)
         inside = [address.port_id for address in db.rows('ipallocations', subnet_id=row.id)]
         _Changes.of(state.session).readdressed.update(inside)
-        for leg in db.rows_of('routerports', 'port_id', () if networks.is_external(db, row.network_id) else inside):
+        for leg in db.rows_of('routerports', 'port_id', () if segments.is_external(db, row.network_id) else inside):
             _Changes.of(state.session).note(connection, 'routerports', leg, check=not row.gateway_ip)
     if table == 'networks' and 'admin_state_up' in altered:
         _Changes.of(state.session).former_holders[Key(model.NETWORK_PORTS, row.id)] = set()
         db = Snapshot(connection, locking=True)
-        if networks.is_external(db, row.id):
+        if segments.is_external(db, row.id):
             for port in db.rows('ports', network_id=row.id):
                 if port.device_owner == constants.DEVICE_OWNER_ROUTER_GW:
                     _Changes.of(state.session).note(connection, 'ports', port, check=False)
@@ -251,6 +259,7 @@ def _deleting(mapper: Any, connection: Any, row: Any) -> None:
         changes.note_use(table, row)
     if table == 'ports':  # It may have reserved a virtual IP, and nothing else will lead to its network.
         changes.former_holders[Key(model.PAIR_RANGES, row.network_id.lower())] = set()
+        changes.note_leaving(connection, row)
     if table != 'standardattributes':  # Neutron deletes such a row only with its resource.
         changes.note_cascade(connection, mapper.local_table, row)
 

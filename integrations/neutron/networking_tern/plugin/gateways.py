@@ -2,25 +2,59 @@
 from oslo_log import log
 
 from networking_tern import model
-from networking_tern.client import Tern
+from networking_tern.client import Refused, Tern
 from networking_tern.db import marks, snapshot
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Snapshot
-from networking_tern.model import Fields, Key
-from networking_tern.translate import uplinks
+from networking_tern.model import Key
+from networking_tern.translate import segments, uplinks
 from networking_tern.translate.uplinks import Uplink
 
 LOG = log.getLogger(__name__)
 
+# By the name in its label, whether each of a switch's uplinks adds no tag.
+Heard = dict[str, bool]
+# Release 0.7.0 does not tell.
+_UNTOLD: Heard = {}
+
 
 def learn(tern: Tern) -> None:
     with snapshot.transaction() as db:
-        switches = {switch for known in _known(db).values() for switch in known}
-    heard = {item['switch']: item for switch in switches for item in tern.items('/datapaths', switch=switch)}
+        known = _known(db)
+        switches = {switch for each in known.values() for switch in each}
+        physical = {segment.physical_network for name in known if (segment := segments.physical(db, name))}
+    heard = {switch: found for switch in switches if (found := plain_uplinks(tern, switch, physical)) is not None}
     with snapshot.transaction() as db:
-        for network_id, known in _known(db).items():
-            for switch in sorted(known.keys() & heard.keys()):
-                _record(db, network_id, switch, known[switch], _uplink(heard[switch], network_id, known[switch]))
+        for network_id, before in _known(db).items():
+            _review(db, network_id, before, {switch: heard[switch] for switch in before.keys() & heard.keys()})
+
+
+def plain_uplinks(tern: Tern, switch: str, physical_networks: set[str]) -> Heard | None:
+    """None if the switch's agent is not heard."""
+    names = ','.join(sorted(filter(segments.can_label, physical_networks)))
+    try:
+        items = tern.items('/datapaths', switch=switch, **({'physical_networks': names} if names else {}))
+    except Refused as refusal:
+        if refusal.status != 400:
+            raise
+        return _UNTOLD  # Release 0.7.0 does not know the parameter.
+    return next(({each['name']: each['plain'] for each in item['physical_networks']}
+                 if 'physical_networks' in item else _UNTOLD for item in items), None)
+
+
+def lack(tern: Tern, host: str, network_id: str) -> str:
+    """Why a host cannot have a port on a flat or VLAN network, if that is known."""
+    with snapshot.transaction() as db:
+        labelling, tag = uplinks.labelling(db, network_id), uplinks.vlan(db, network_id)
+    name = labelling['physical_network'] or network_id
+    heard = plain_uplinks(tern, host, {name})
+    if heard is None or heard is _UNTOLD:
+        return ''
+    if name not in heard:
+        return f'it has no interface with a link that is labelled uplink/{name}'
+    if tag and heard[name] != bool(labelling['vlan']):
+        return f"its uplink/{name} would send the frames of VLAN {tag} {'untagged' if heard[name] else 'tagged twice'}"
+    return ''
 
 
 def _known(db: Snapshot) -> dict[str, dict[str, Uplink]]:
@@ -30,23 +64,39 @@ def _known(db: Snapshot) -> dict[str, dict[str, Uplink]]:
     return {network_id: uplinks.of(db, network_id) for network_id in networks}
 
 
-def _uplink(switch: Fields, network_id: str, before: Uplink) -> Uplink:
-    if 'uplinks' not in switch:  # Release 0.7.0 does not tell, so only a plain uplink that is known counts against it.
+def _review(db: Snapshot, network_id: str, before: dict[str, Uplink], heard: dict[str, Heard]) -> None:
+    """A network goes back to shared uplinks only when every gateway is heard to have none of its own."""
+    segment, was_shared = segments.physical(db, network_id), uplinks.are_shared(db, network_id)
+    name = segment.physical_network if segment else ''
+    serving = {switch for switch, found in heard.items()
+               if name in found and (found[name] or not uplinks.vlan(db, network_id))}
+    has_own = any(found is _UNTOLD or network_id in found for found in heard.values())
+    shared = not has_own and (was_shared or (bool(serving) and heard.keys() == before.keys()))
+    if shared != was_shared:
+        db.execute('DELETE FROM tern_uplinks WHERE network_id = :network', network=network_id)
+        before = dict.fromkeys(before, Uplink())
+    now = {switch: Uplink(linked=switch in serving) if shared else _own(found, network_id, before[switch])
+           for switch, found in heard.items()}
+    changed = sorted(switch for switch in now if now[switch] != before[switch])
+    for switch in changed:
+        db.execute('REPLACE INTO tern_uplinks VALUES (:network, :switch, :linked, :tagged, :shared)',
+                   network=network_id, switch=switch.encode(), shared=shared, **now[switch]._asdict())
+        if not now[switch].linked:
+            LOG.warning('Gateway %s has no working uplink to external network %s', switch, network_id)
+    if changed:
+        _mark(db, network_id, resend=shared != was_shared or bool(uplinks.vlan(db, network_id)))
+
+
+def _own(heard: Heard, network_id: str, before: Uplink) -> Uplink:
+    if heard is _UNTOLD:  # Only a plain uplink that is known counts against it.
         return before if before.linked else Uplink(linked=True, tagged=True)
-    found = next((each for each in switch['uplinks'] if each['external_network'] == network_id), None)
-    return Uplink(linked=True, tagged=not found['plain']) if found else before._replace(linked=False)
+    return Uplink(linked=True, tagged=not heard[network_id]) if network_id in heard else before._replace(linked=False)
 
 
-def _record(db: Snapshot, network_id: str, switch: str, before: Uplink, now: Uplink) -> None:
-    if now == before:
-        return
-    db.execute('REPLACE INTO tern_uplinks VALUES (:network, :switch, :linked, :tagged)',
-               network=network_id, switch=switch.encode(), **now._asdict())
-    if not now.linked:
-        LOG.warning('Gateway %s has no working uplink to external network %s', switch, network_id)
+def _mark(db: Snapshot, network_id: str, resend: bool) -> None:
     floating = db.column('SELECT id FROM floatingips WHERE floating_network_id = :network', network=network_id)
     marks.add(db, (Mark(Stage.REPORT, marks.ANY_PROJECT, Key(model.FLOATING_IP, name)) for name in floating))
-    if uplinks.vlan(db, network_id):
+    if resend:
         routers = db.column('SELECT r.id FROM routers r JOIN ports p ON p.id = r.gw_port_id '
                             'WHERE p.network_id = :network', network=network_id)
         marks.add(db, (Mark(Stage.SEND, marks.ANY_PROJECT, key) for key in (

@@ -9,8 +9,8 @@ from oslo_log import log
 from networking_tern import client, config
 from networking_tern.db import schema
 from networking_tern.plugin import (
-    address_groups, capture, compatibility, datapaths, dhcp_port, doors, protocols, qos, workers)
-from networking_tern.translate import networks
+    address_groups, capture, compatibility, datapaths, dhcp_port, doors, gateways, protocols, qos, workers)
+from networking_tern.translate import networks, segments
 
 LOG = log.getLogger(__name__)
 
@@ -35,8 +35,11 @@ class TernMechanism(api.MechanismDriver):
         return extensions & compatibility.EXTENSIONS
 
     def bind_port(self, context: Any) -> None:
-        segment = next((each for each in context.segments_to_bind if each[api.NETWORK_TYPE] == networks.OVERLAY), None)
-        if segment and self._may_have_switch(context.host):
+        if context.current.get(portbindings.VNIC_TYPE, portbindings.VNIC_NORMAL) != portbindings.VNIC_NORMAL:
+            return
+        segment = next((each for each in context.segments_to_bind
+                        if each[api.NETWORK_TYPE] in (networks.OVERLAY, *segments.PHYSICAL)), None)
+        if segment and self._may_serve(context.host, context.current, segment):
             context.set_binding(segment[api.ID], portbindings.VIF_TYPE_OVS, {
                 portbindings.CAP_PORT_FILTER: True,
                 portbindings.OVS_HYBRID_PLUG: False,
@@ -53,12 +56,16 @@ class TernMechanism(api.MechanismDriver):
     def delete_subnet_postcommit(self, context: Any) -> None:
         dhcp_port.withdraw(context.current['id'])
 
-    def _may_have_switch(self, host: str) -> bool:
+    def _may_serve(self, host: str, port: Any, segment: Any) -> bool:
         try:
-            if self._tern.find(client.path('switches', host)):
-                datapaths.learn(self._tern, switch=host)
-                return True
+            if not self._tern.find(client.path('switches', host)):
+                LOG.warning('Cannot bind a port on %s, since Tern has no switch of that name', host)
+                return False
+            datapaths.learn(self._tern, switch=host)
+            reason = segment[api.NETWORK_TYPE] in segments.PHYSICAL and gateways.lack(
+                self._tern, host, port['network_id'])
         except client.Unavailable:
             return True  # A failed binding would outlast the outage, and cut off a guest that is running.
-        LOG.warning('Cannot bind a port on %s, since Tern has no switch of that name', host)
-        return False
+        if reason:
+            LOG.warning('Cannot bind port %s on %s, since %s', port['id'], host, reason)
+        return not reason

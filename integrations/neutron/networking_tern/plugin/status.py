@@ -105,6 +105,8 @@ class Reporter:
             if not row.device_owner.startswith('network:router'):
                 return row.status
             return constants.ACTIVE if row.admin_state_up and db.rows('routerports', port_id=row.id) else constants.DOWN
+        if key.kind == model.PORT and ports.is_another_drivers(db, row):
+            return row.status
         projects = scope.holders(db, key)
         if any(_is_refused(db, project, key) for project in projects):
             return constants.ERROR

@@ -8,7 +8,7 @@ from networking_tern.db import marks
 from networking_tern.db.marks import Stage
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Fields, Key, Unsupported
-from networking_tern.translate import pair_ranges, ports, scope
+from networking_tern.translate import pair_ranges, ports, scope, segments
 
 
 @dataclasses.dataclass
@@ -95,6 +95,8 @@ def _pair(db: Snapshot, key: Key, belongs: bool, held: Fields | None) -> Pair:
     if key.kind == model.PORT and pair.wanted:  # Not in the translation, where a request would lock the whole subnet.
         pair.listed_pairs = pair.wanted['allowed_address_pairs']
         pair.wanted['allowed_address_pairs'] = pair.listed_pairs + pair_ranges.implied(db, key.name, pair.wanted)
+    if pair.wanted and held and held.get('description') == segments.PRIVATE:  # It may have become external.
+        pair.wanted = {'tenants': None, 'description': None, **pair.wanted}
     pair.labelled = is_owned(held or {}, db.cloud)
     if pair.stray and not pair.labelled:
         pair.held = None  # It is someone else's.

@@ -4,9 +4,9 @@ from typing import Any, Callable, Iterable, Iterator, NamedTuple
 from networking_tern import model, translate
 from networking_tern.db import virtual_ips
 from networking_tern.db.snapshot import Row, Snapshot
-from networking_tern.model import Key, Unsupported
+from networking_tern.model import Key, Unsupported, require
 from networking_tern.plugin import compatibility
-from networking_tern.translate import admission, ports, services
+from networking_tern.translate import admission, ports, segments, services
 
 _TRANSLATED = {model.NETWORK: 'networks', model.EXTERNAL_NETWORK: 'networks', model.SUBNET: 'subnets',
                model.ROUTER: 'routers', model.GROUP: 'securitygroups', model.PORT: 'ports',
@@ -76,7 +76,7 @@ class _BeforeTheDriver(Snapshot):
 
     def rows_of(self, table: str, column: str, values: Iterable[str]) -> list[Row]:
         if table == 'tern_uplinks':
-            return self.query("SELECT BINARY '' AS switch, TRUE AS linked, TRUE AS tagged")
+            return self.query("SELECT BINARY '' AS switch, TRUE AS linked, TRUE AS tagged, FALSE AS shared")
         return super().rows_of(table, column, values)
 
 
@@ -99,7 +99,7 @@ def find(connection: Any) -> Iterator[str]:
 def _reasons(db: Snapshot, key: Key) -> Iterator[str]:
     checks: list[Callable[[], str | None]] = [lambda: admission.check(db, key), lambda: translate.fault(db, key)]
     if key.kind == model.NETWORK:
-        checks.append(lambda: admission.check_use(db, key.name))
+        checks += [lambda: admission.check_use(db, key.name), lambda: _check_movable(db, key.name)]
     if key.kind == model.PORT:
         checks += [lambda: services.check_name(db, key.name), lambda: admission.check_ipv6(db, {key.name}),
                    lambda: admission.check_gateway_pairs(db, {key.name})]
@@ -108,6 +108,11 @@ def _reasons(db: Snapshot, key: Key) -> Iterator[str]:
             yield check() or ''
         except Unsupported as problem:
             yield str(problem)
+
+
+def _check_movable(db: Snapshot, network_id: str) -> None:
+    require(not segments.physical(db, network_id) or not segments.is_for_guests(db, network_id),
+            'a flat or vlan network must be external and have no guests, since the move gives only gateways uplinks')
 
 
 def _with_remedy(reason: str) -> str:

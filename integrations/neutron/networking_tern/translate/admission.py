@@ -3,7 +3,7 @@ from networking_tern import model, translate
 from networking_tern.db import virtual_ips
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Fields, Key, require, require_at_most
-from networking_tern.translate import addresses, ipv6, networks, policies, ports, routers, scope
+from networking_tern.translate import addresses, ipv6, networks, policies, ports, routers, scope, segments
 
 
 def check(db: Snapshot, key: Key) -> None:
@@ -17,11 +17,12 @@ def check(db: Snapshot, key: Key) -> None:
 
 def check_use(db: Snapshot, network_id: str) -> None:
     """For a network that is newly offered to guests in some way. An older one stays free to change otherwise."""
-    if networks.is_external(db, network_id):
-        require(all(grant.action != 'access_as_shared' for grant in db.rows('networkrbacs', object_id=network_id)),
-                'an external network cannot be shared, since guests cannot be on it; '
-                'routers and floating IPs need no sharing')
-    else:
+    external = segments.is_external(db, network_id)
+    shared = any(grant.action == 'access_as_shared' for grant in db.rows('networkrbacs', object_id=network_id))
+    require(not (external and shared) or segments.physical(db, network_id),
+            'an external network cannot be shared unless it is flat or vlan, since guests cannot be on it; '
+            'routers and floating IPs need no sharing')
+    if shared or not external:
         require(all(row.port_security_enabled for row in db.rows('networksecuritybindings', network_id=network_id)),
                 ports.NO_PORT_SECURITY)
 
@@ -70,11 +71,12 @@ def _check_resource(db: Snapshot, key: Key) -> None:
             ports.port(db, holder)
     elif key.kind == model.SUBNET:
         for subnet in db.rows('subnets', id=key.name):
-            if not networks.is_external(db, subnet.network_id):
+            if not segments.is_external(db, subnet.network_id):
                 ipv6.check_origin(db, subnet)
-    elif key.kind == model.NETWORK and networks.is_external(db, key.name):
+    elif key.kind == model.NETWORK and not segments.is_for_guests(db, key.name):
         owners = db.query('SELECT DISTINCT device_owner FROM ports WHERE network_id = :name', name=key.name)
-        require(not any(map(ports.is_guests, owners)), "a network with guests' ports cannot be external")
+        require(segments.physical(db, key.name) or not any(map(ports.is_guests, owners)),
+                "a network with guests' ports cannot be external, unless it is flat or vlan")
     elif key.kind == model.NETWORK:
         for subnet in ipv6.subnets(db, key.name):
             ipv6.check(db, subnet)
@@ -88,3 +90,7 @@ def _check_port(db: Snapshot, port: Fields) -> None:
     subnet = db.row('subnets', id=port['subnet'])
     if not subnet.gateway_ip:
         networks.subnet(db, subnet.id)
+    elif segments.is_external(db, subnet.network_id):  # It may be the first guest there.
+        networks.network(db, subnet.network_id)
+        for each in db.rows('subnets', network_id=subnet.network_id):
+            networks.subnet(db, each.id)

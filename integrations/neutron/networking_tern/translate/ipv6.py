@@ -68,14 +68,15 @@ def check_origin(db: Snapshot, row: Row) -> None:
                 f'{cidr} is routed outside, so it must come from a shared subnet pool')
 
 
-def of_external_network(db: Snapshot, name: str, physical_network: str | None) -> Fields:
+def of_external_network(db: Snapshot, name: str, physical_network: str | None, external: bool) -> Fields:
     rows = subnets(db, name)
     if not rows:
         return {'cidr6': None, 'gateway_ip6': None, 'pool6': None}
     _check_network(db, rows[0])
-    pools = config.pools6(physical_network or '')
-    require(len(pools) == 1, 'the option [tern] pools6 must name one range for it')
-    return {'cidr6': rows[0].cidr, 'gateway_ip6': rows[0].gateway_ip, 'pool6': str(addresses.prefix(pools[0]))}
+    pools = config.pools6(physical_network or '') if external else []
+    require(len(pools) <= 1, 'the option [tern] pools6 must name at most one range for it')
+    return {'cidr6': rows[0].cidr, 'gateway_ip6': rows[0].gateway_ip,
+            'pool6': str(addresses.prefix(pools[0])) if pools else None}
 
 
 def _check_network(db: Snapshot, row: Row) -> None:

@@ -6,13 +6,9 @@ from neutron_lib import constants
 
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported, require, require_at_most
-from networking_tern.translate import addresses, ipv6, services, uplinks
+from networking_tern.translate import addresses, ipv6, segments, services, uplinks
 
 OVERLAY = 'geneve'
-
-
-def is_external(db: Snapshot, network_id: str) -> bool:
-    return bool(db.rows('externalnetworks', network_id=network_id))
 
 
 def network(db: Snapshot, name: str) -> Fields | None:
@@ -20,41 +16,51 @@ def network(db: Snapshot, name: str) -> Fields | None:
     if not row:
         return None
     require(re.fullmatch(r'\w[\w.-]{0,127}', row.project_id or ''), f'{row.project_id!r} cannot name a tenant')
-    if is_external(db, name):
+    if not segments.is_for_guests(db, name):
         return None
-    for segment in db.rows('networksegments', network_id=name):
-        require(segment.network_type == OVERLAY,
-                f'a {segment.network_type} network must be external, since guests can only be on {OVERLAY} networks')
+    parts = db.rows('networksegments', network_id=name)
+    for segment in parts:
+        require(segment.network_type in (OVERLAY, *segments.PHYSICAL),
+                f'guests cannot be on a {segment.network_type} network, but only on {OVERLAY}, flat and vlan ones')
     require(not row.vlan_transparent, 'VLAN transparency is not supported')
     require(not getattr(row, 'qinq', None), 'QinQ is not supported')
-    return {'mtu': _mtu(row)}
+    fields = {'mtu': _mtu(row)}
+    if not (segment := segments.physical(db, name)):
+        return fields
+    require(len(parts) == 1, 'a flat or vlan network must have one segment')
+    require(segments.can_label(segment.physical_network), f'{segment.physical_network!r} cannot label an uplink')
+    return {**fields, 'external_network': name} if ipv6.subnets(db, name, 4) else None
 
 
 def external_network(db: Snapshot, name: str) -> Fields | None:
-    if not is_external(db, name):
+    external = segments.is_external(db, name)
+    if not external and not segments.physical(db, name):
         return None
-    require(not db.rows('qos_network_policy_bindings', network_id=name), "only guests' ports can have a QoS policy")
-    mtu = _mtu(db.row('networks', id=name))
-    subnets = sorted(ipv6.subnets(db, name, 4), key=lambda row: int(row.standard_attr_id))
+    if external:
+        require(not db.rows('qos_network_policy_bindings', network_id=name), "only guests' ports can have a QoS policy")
+    row = db.row('networks', id=name)
+    mtu = _mtu(row)
+    subnets = sorted(ipv6.subnets(db, name, 4), key=lambda subnet: int(subnet.standard_attr_id))
     if not subnets:
         return None
-    for row in subnets:
-        _check_range(row)
-    require(all(row.gateway_ip for row in db.rows('subnets', network_id=name)),
-            'a subnet of an external network needs a gateway')
+    for subnet in subnets:
+        _check_range(subnet)
+    require(all(subnet.gateway_ip for subnet in db.rows('subnets', network_id=name)),
+            f"a subnet of {'an external' if external else 'a flat or vlan'} network needs a gateway")
     require_at_most(65, subnets, 'subnets')
-    segments = db.rows('networksegments', network_id=name)
-    require(len(segments) == 1, 'an external network must have one segment')
+    parts = db.rows('networksegments', network_id=name)
+    require(len(parts) == 1, 'an external network must have one segment')
     switches = uplinks.switches(db, name)
-    require(switches, 'the option [tern] gateways names no switch for it')
-    first, *further = ({'cidr': row.cidr, 'gateway_ip': row.gateway_ip} for row in subnets)
-    return {**first, 'ranges': further, 'mtu': mtu, 'switches': switches,
-            **ipv6.of_external_network(db, name, segments[0].physical_network)}
+    require(switches or not external, 'the option [tern] gateways names no switch for it')
+    first, *further = ({'cidr': subnet.cidr, 'gateway_ip': subnet.gateway_ip} for subnet in subnets)
+    return {**first, 'ranges': further, 'mtu': mtu, 'switches': switches, **uplinks.labelling(db, name),
+            **ipv6.of_external_network(db, name, parts[0].physical_network, external),
+            **({} if external else {'tenants': [row.project_id], 'description': segments.PRIVATE})}
 
 
 def subnet(db: Snapshot, name: str) -> Fields | None:
     row = db.row('subnets', id=name)
-    if not row or is_external(db, row.network_id):
+    if not row or not segments.is_for_guests(db, row.network_id):
         return None
     if row.ip_version == 6:
         ipv6.check(db, row)
@@ -81,11 +87,11 @@ def _addressing(db: Snapshot, row: Row) -> Fields:
 
 def router_of(db: Snapshot, row: Row) -> str | None:
     """Neutron's DHCP names a gateway before it has a router, and Tern's does not. So until then an empty router,
-    named after the subnet, stands in."""
-    if not row.gateway_ip or is_external(db, row.network_id):
+    named after the subnet, stands in. A physical segment has its own."""
+    if not row.gateway_ip or segments.is_external(db, row.network_id):
         return None
     working = ipv6.routers_at(db, row)
-    return working[0] if working else str(row.id)
+    return working[0] if working else None if segments.physical(db, row.network_id) else str(row.id)
 
 
 def _mtu(row: Row) -> int:

@@ -6,9 +6,8 @@ import netaddr
 
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, require, require_at_most
-from networking_tern.translate import addresses, forwardings, ipv6, networks, policies, services
+from networking_tern.translate import addresses, forwardings, ipv6, policies, segments, services
 
-_NOT_GUESTS = ('network:router', 'network:floatingip', 'network:dhcp', 'network:distributed')
 _RESERVED_MACS = ('00:00:00:00:00:00', '02:74:72', '0e:74', '0e:8')
 MOST_PAIRS = 10
 NO_PORT_SECURITY = (
@@ -28,14 +27,20 @@ def load(db: Snapshot, names: Iterable[str]) -> None:
 
 def is_guests(row: Row) -> bool:
     """The other ports only hold an address for a router, a floating IP or a former backend."""
-    return not row.device_owner.startswith(_NOT_GUESTS)
+    return not row.device_owner.startswith(segments.NOT_GUESTS)
+
+
+def is_another_drivers(db: Snapshot, row: Row) -> bool:
+    """Such as SR-IOV's. To Tern it is one more machine on the physical segment."""
+    return bool(segments.physical(db, row.network_id)) and any(
+        binding.vnic_type != 'normal' for binding in db.rows('ml2_port_bindings', port_id=row.id))
 
 
 def port(db: Snapshot, name: str) -> Fields | None:
     row = db.row('ports', id=name)
     if row and forwardings.is_door(row):
         return _door(db, row)
-    if not row or not is_guests(row):
+    if not row or not is_guests(row) or is_another_drivers(db, row):
         return None
     _check(db, row)
     address, = fixed(db, name, 4)
@@ -92,8 +97,8 @@ def placement(db: Snapshot, name: str) -> tuple[str | None, str | None]:
 
 
 def _check(db: Snapshot, row: Row) -> None:
-    require(not networks.is_external(db, row.network_id),
-            'guests cannot be on an external network; use a router and a floating IP')
+    require(not segments.is_external(db, row.network_id) or segments.physical(db, row.network_id),
+            'guests cannot be on an external network that is neither flat nor vlan; use a router and a floating IP')
     count = len(fixed(db, row.id, 4))
     require(count == 1, f'it has {count} fixed IPs of IPv4, and must have exactly one')
     require(len(fixed(db, row.id, 6)) <= 1 and not lacks_ipv6(db, row),
@@ -102,7 +107,7 @@ def _check(db: Snapshot, row: Row) -> None:
             NO_PORT_SECURITY)
     require(not db.rows('extradhcpopts', port_id=row.id), 'extra DHCP options are not supported')
     for binding in db.rows('ml2_port_bindings', port_id=row.id):
-        require(binding.vnic_type == 'normal', f'the vNIC type {binding.vnic_type} is not supported')
+        require(binding.vnic_type == 'normal', f'the vNIC type {binding.vnic_type} needs a flat or vlan network')
 
 
 def _mac(text: str) -> str:
@@ -122,6 +127,8 @@ def _pairs(db: Snapshot, row: Row, dual: bool) -> list[Fields]:
         if '/' not in ip:
             addresses.require_unicast(ip, 'the address pair')
         mac = _mac(pair.mac_address)
+        require(mac == _mac(row.mac_address) or not segments.physical(db, row.network_id),
+                'on a flat or vlan network, an address pair cannot have a MAC of its own')
         if dual or cidr.version == 4:
             pairs.add((ip, mac))
     require_at_most(MOST_PAIRS, pairs, 'address pairs')

@@ -91,6 +91,7 @@ def reached_by(db: Snapshot, marked: Iterable[Key]) -> set[Key]:
              for row in db.rows_of('portforwardings', 'internal_neutron_port_id', names(model.PORT))}
     keys |= {Key(model.BALANCER, row.id)
              for row in db.rows_of('portforwardings', 'floatingip_id', names(model.FLOATING_IP))}
+    keys |= {Key(model.NETWORK, name) for name in names(model.EXTERNAL_NETWORK)}
     return keys | {Key(model.SUBNET, name) for name in subnets}
 
 

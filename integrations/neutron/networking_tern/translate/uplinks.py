@@ -1,6 +1,8 @@
 """Which gateways can serve an external network, by what was last heard of their uplinks.
 
-Tern gives no frame a VLAN tag. So a gateway serves a VLAN network only once its uplink is known to do that.
+A flat or VLAN network shares the uplinks of its physical network, and Tern tags its frames. But once a gateway has an
+uplink with the network's own id, it uses only such. Tern then tags nothing, so a gateway serves a VLAN network only
+once its uplink is known to do that.
 """
 from typing import NamedTuple
 
@@ -8,6 +10,8 @@ from neutron_lib import constants
 
 from networking_tern import config
 from networking_tern.db.snapshot import Snapshot
+from networking_tern.model import Fields
+from networking_tern.translate import segments
 
 _UNHEARD = b''
 
@@ -16,6 +20,18 @@ class Uplink(NamedTuple):
     linked: bool = False
     # While it has no link, this is as it was last seen.
     tagged: bool = False
+
+
+def are_shared(db: Snapshot, network_id: str) -> bool:
+    segment = segments.physical(db, network_id)
+    return bool(segment and segments.can_label(segment.physical_network)
+                and all(row.shared for row in db.rows('tern_uplinks', network_id=network_id)))
+
+
+def labelling(db: Snapshot, network_id: str) -> Fields:
+    if not are_shared(db, network_id):
+        return {'physical_network': None, 'vlan': None}
+    return {'physical_network': segments.physical(db, network_id).physical_network, 'vlan': vlan(db, network_id)}
 
 
 def of(db: Snapshot, network_id: str) -> dict[str, Uplink]:
@@ -34,7 +50,7 @@ def switches(db: Snapshot, network_id: str) -> list[str]:
 
 
 def is_barred(db: Snapshot, network_id: str) -> bool:
-    return bool(vlan(db, network_id)) and not _fit(db, network_id)
+    return bool(vlan(db, network_id)) and not are_shared(db, network_id) and not _fit(db, network_id)
 
 
 def leads_outside(db: Snapshot, network_id: str) -> bool:
@@ -43,8 +59,11 @@ def leads_outside(db: Snapshot, network_id: str) -> bool:
 
 def fault(db: Snapshot, network_id: str) -> str:
     """Why the network does not work as it was declared, if so."""
-    if not (tag := vlan(db, network_id)):
+    if not (tag := vlan(db, network_id)) or not segments.is_external(db, network_id):
         return ''
+    if are_shared(db, network_id):
+        label = 'uplink/' + segments.physical(db, network_id).physical_network
+        return '' if leads_outside(db, network_id) else f'no gateway has an uplink for VLAN {tag}; label one {label}'
     plain = [switch for switch, uplink in of(db, network_id).items() if uplink.linked and not uplink.tagged]
     if plain:
         return (f"its uplink on {', '.join(plain)} would send the frames of VLAN {tag} untagged, so it is not used; "
@@ -53,7 +72,8 @@ def fault(db: Snapshot, network_id: str) -> str:
 
 
 def _fit(db: Snapshot, network_id: str) -> list[str]:
-    return [switch for switch, uplink in of(db, network_id).items() if uplink.tagged or not vlan(db, network_id)]
+    needs_tag = vlan(db, network_id) and not are_shared(db, network_id)
+    return [switch for switch, uplink in of(db, network_id).items() if uplink.tagged or not needs_tag]
 
 
 def vlan(db: Snapshot, network_id: str) -> int | None:

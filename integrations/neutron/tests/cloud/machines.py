@@ -15,11 +15,11 @@ class Machine:
         self.switch, self.namespace, self._taps = switch, f'machine{next(_numbers)}', {}
         run('ip', 'netns', 'add', self.namespace)
 
-    def plug(self, label, mac=None, bridge='br-int'):
+    def plug(self, label, mac=None, bridge='br-int', settings=()):
         device, tap = f'eth{len(self._taps)}', f'tap{next(_numbers)}'
         self._taps[label] = tap
-        hypervisors.on(self.switch, 'ovs-vsctl', 'add-port', bridge, tap, '--', 'set', 'interface', tap, 'type=tap',
-                       f'external_ids:iface-id={label}')
+        hypervisors.on(self.switch, 'ovs-vsctl', 'add-port', bridge, tap, *settings,
+                       '--', 'set', 'interface', tap, 'type=tap', f'external_ids:iface-id={label}')
         run('ip', '-n', self.switch, 'link', 'set', tap, 'netns', self.namespace)
         self.run('ip', 'link', 'set', tap, 'name', device, *(['address', mac] if mac else []), 'up')
 

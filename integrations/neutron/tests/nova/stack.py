@@ -19,8 +19,8 @@ class NovaStack(Stack):
 
 
 class Instance:
-    def __init__(self, stack, project, name, port, host):
-        self._outside, self._project, self.port, self.ip = stack.outside, project, port, ip_of(port)
+    def __init__(self, stack, project, name, port, host, caller=None):
+        self._outside, self._project, self.port, self.ip = caller or stack.outside, project, port, ip_of(port)
         self.floating = None
         self.id = compute.call(project.token, 'compute', 'POST', 'servers', json={'server': {
             'name': name, 'imageRef': stack.image, 'flavorRef': stack.flavor, 'host': host,

@@ -16,9 +16,6 @@ class RefusalTest(CloudTest):
 
     def test_networks_and_subnets(self):
         project = self.project
-        with self.refused('vlan network must be external'):
-            project.create('network', **{'provider:network_type': 'vlan', 'provider:physical_network': 'public',
-                                         'provider:segmentation_id': 7})
         with self.refused('MTU is 500'):
             project.create('network', mtu=500)
         network = project.create('network')
@@ -149,8 +146,10 @@ class RefusalTest(CloudTest):
         database.sql('UPDATE subnets SET gateway_ip = %s WHERE id = %s', first['ip_address'], bare['id'])
         project.update('subnet', bare, enable_dhcp=False)
         project.update('port', older, allowed_address_pairs=[first])
+        outside = project.create('network', **{'router:external': True})
+        self.addCleanup(project.delete, 'network', outside)
         with self.refused('on an external network'):
-            project.port(self.stack.first_range)
+            project.create('port', network_id=outside['id'])
         with self.refused('stateless'):
             project.create('security_group', name='group', stateful=False)
         with self.refused('only TCP and UDP'):

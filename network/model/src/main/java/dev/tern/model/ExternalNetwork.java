@@ -109,6 +109,10 @@ public record ExternalNetwork(
 
   /** The {@code iface-id} of its uplinks. No port's id has a slash. */
   public String label() {
+    return label(physicalNetwork);
+  }
+
+  public static String label(String physicalNetwork) {
     return "uplink/" + physicalNetwork;
   }
 

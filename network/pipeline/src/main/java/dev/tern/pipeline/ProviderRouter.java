@@ -1,6 +1,5 @@
 package dev.tern.pipeline;
 
-import dev.tern.pipeline.core.Tracking;
 import static dev.tern.openflow.MatchField.ETH_DST;
 import static dev.tern.pipeline.core.Packets.IP;
 import static dev.tern.pipeline.core.Packets.IP6;
@@ -25,6 +24,7 @@ import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
 import dev.tern.universal.Question;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
@@ -63,11 +63,14 @@ record ProviderRouter(Subnet subnet, Port.Binding at) {
             inSubnet(Switching.to(subnet.network(), 0)),
             Action.set(ETH_DST, mac()),
             Table.LOCATE.call());
-    // No machine can vouch for a connection, so its first packet must say that it is with the outside.
+    // No machine can vouch for a connection, so its first packet must say that it is with the
+    // outside.
     Rule toTheOutside =
         Table.REMOTE.rule(
             2,
-            Switching.to(subnet.network(), mac()).and(Register.INBOUND.is(0)).with(Tracking.LABEL, 0),
+            Switching.to(subnet.network(), mac())
+                .and(Register.INBOUND.is(0))
+                .with(Tracking.LABEL, 0),
             Register.IDENTITY.set(Packets.EXIT_MAC));
     return List.of(
         UniversalRule.shared(subnet.tenant(), toTheOutside),

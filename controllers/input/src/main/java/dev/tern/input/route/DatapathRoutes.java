@@ -17,23 +17,30 @@ import dev.tern.universal.DatapathType;
 import dev.tern.universal.Seat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 
 /** Which datapath and uplinks each switch has, as far as its agent is heard. */
 record DatapathRoutes(Configuration configuration, Installs installs, Workers workers) {
   void addTo(Routes routes) {
-    routes.forOperators("GET /v1/datapaths?limit&after&switch", this::list);
+    routes.forOperators("GET /v1/datapaths?limit&after&switch&physical_networks", this::list);
   }
 
   private CompletableFuture<Response> list(Call call) {
     int limit = ResourceRoutes.limit(call);
     String after = call.parameter("after", Literals::composed, "");
     String only = call.parameter("switch", Literals::composed, "");
+    List<String> asked =
+        call.parameter(
+            "physical_networks",
+            text -> Stream.of(text.split(",")).map(String::strip).map(Literals::name).toList(),
+            List.of());
     return configuration
         .read(
             call,
@@ -50,21 +57,25 @@ record DatapathRoutes(Configuration configuration, Installs installs, Workers wo
               }
               boolean more = all.hasNext();
               Map<Long, List<ExternalNetwork>> networks = new HashMap<>();
+              Map<Long, String> names = new HashMap<>();
+              asked.forEach(name -> names.put(mark(name), name));
               catalog
                   .list(call.access(), Kind.EXTERNAL_NETWORK, "", null)
                   .forEachRemaining(
-                      each ->
-                          networks
-                              .computeIfAbsent(
-                                  Seat.mark(((ExternalNetwork) each).label()),
-                                  _ -> new ArrayList<>())
-                              .add((ExternalNetwork) each));
+                      each -> {
+                        var network = (ExternalNetwork) each;
+                        names.put(mark(network.name()), network.name());
+                        networks
+                            .computeIfAbsent(
+                                mark(network.physicalNetwork()), _ -> new ArrayList<>())
+                            .add(network);
+                      });
               var reports = new CompletableFuture<Map<Integer, SeatReport>>();
               installs.datapathsOf(
                   IntArrayList.toList(switches.stream().mapToInt(Resource::key)),
                   reports::complete);
               return reports.thenApplyAsync(
-                  known -> page(switches, known, networks, more), workers.bulk(call));
+                  known -> page(switches, known, networks, names, more), workers.bulk(call));
             })
         .thenCompose(page -> page);
   }
@@ -73,6 +84,7 @@ record DatapathRoutes(Configuration configuration, Installs installs, Workers wo
       List<Resource> switches,
       Map<Integer, SeatReport> reports,
       Map<Long, List<ExternalNetwork>> networks,
+      Map<Long, String> names,
       boolean more) {
     return Responses.object(
         json -> {
@@ -87,6 +99,7 @@ record DatapathRoutes(Configuration configuration, Installs installs, Workers wo
               Map<Long, Boolean> uplinks = report.uplinks();
               if (uplinks != null) {
                 writeUplinks(json, uplinks, networks);
+                writeLabels(json, uplinks, names);
               }
               json.writeEndObject();
             }
@@ -96,6 +109,26 @@ record DatapathRoutes(Configuration configuration, Installs installs, Workers wo
             json.writeStringProperty("next", switches.getLast().name());
           }
         });
+  }
+
+  private static long mark(String physicalNetwork) {
+    return Seat.mark(ExternalNetwork.label(physicalNetwork));
+  }
+
+  /** An agent reports only the hash of a label, so it is told only for a name that is known. */
+  private static void writeLabels(
+      JsonGenerator json, Map<Long, Boolean> uplinks, Map<Long, String> names) {
+    json.writeArrayPropertyStart("physical_networks");
+    uplinks.keySet().stream()
+        .filter(names::containsKey)
+        .sorted(Comparator.comparing(names::get))
+        .forEach(
+            mark ->
+                json.writeStartObject()
+                    .writeStringProperty("name", names.get(mark))
+                    .writeBooleanProperty("plain", Boolean.TRUE.equals(uplinks.get(mark)))
+                    .writeEndObject());
+    json.writeEndArray();
   }
 
   /** An uplink that adds a tag of its own serves no network with a VLAN. */
