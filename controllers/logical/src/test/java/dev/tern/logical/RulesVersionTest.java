@@ -37,7 +37,7 @@ class RulesVersionTest {
     METADATA_AND_NAMES("6ef14b17f8abc7b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "de8735c1d97515b6",
+        "61b107828611efa9",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -49,7 +49,7 @@ class RulesVersionTest {
 
     ROUTING("3e91f4ec6607805a", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("58c855027ac27a34", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("d2a0d56dfad57698", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
     SHARED_ADDRESSES("934a6913ac6d51f3", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("ea40406ed7db81d9", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("6993f2982cff4e47"),
+    CONNECTIONS("2593177d1dddec76"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("19dd080069f08b87");

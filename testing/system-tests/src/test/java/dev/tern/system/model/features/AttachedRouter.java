@@ -30,7 +30,8 @@ final class AttachedRouter implements Feature.Path {
   @Override
   public List<String> never() {
     return Stream.concat(
-            SourceNat.NOT_INSIDE.stream(), Stream.of("one switch", "filtered", "random changes"))
+            SourceNat.NOT_INSIDE.stream(),
+            Stream.of("one switch", "filtered", "random changes", "handover"))
         .toList();
   }
 

@@ -34,7 +34,7 @@ public final class Features {
         new Appliance(),
         new SharedAddress(),
         new Switched(),
-        new PublicPrefix(),
+        new PublicPrefix("a", "b"),
         new FloatingIp(),
         new SourceNat(),
         new Hairpin(),
@@ -90,7 +90,9 @@ public final class Features {
       } else if (each instanceof Switched) {
         features.addAll(List.of(new Machines(), new AttachedRouter()));
       }
-      if (!segments.refuses().contains(each.name())) {
+      if (each instanceof PublicPrefix) { // A provider network keeps the prefix of its segment.
+        features.add(new PublicPrefix("b"));
+      } else if (!segments.refuses().contains(each.name())) {
         features.add(each);
       }
     }

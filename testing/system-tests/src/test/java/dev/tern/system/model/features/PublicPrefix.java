@@ -32,6 +32,13 @@ final class PublicPrefix implements Feature.Path {
   /** There are few, so that each soon passes to another tenant. */
   private static final int PREFIXES = 7;
 
+  /** Those of an estate that are public. */
+  private final List<String> subnets;
+
+  PublicPrefix(String... subnets) {
+    this.subnets = List.of(subnets);
+  }
+
   /** A subnet gets another prefix, and its ports follow. */
   static final class Change implements Upheaval {
     @Override
@@ -41,7 +48,7 @@ final class PublicPrefix implements Feature.Path {
 
     @Override
     public void strike(World world, Machine guest, Stage stage) {
-      give(world, guest.tenant(), world.pick(subnets(world)));
+      give(world, guest.tenant(), world.pick(world.feature(PublicPrefix.class).subnets));
       stage.play(Estates.guests(world, guest.tenant()).map(Machine::label).toArray(String[]::new));
     }
   }
@@ -53,7 +60,7 @@ final class PublicPrefix implements Feature.Path {
 
   @Override
   public List<String> never() {
-    return List.of("IPv4");
+    return subnets.contains("a") ? List.of("IPv4") : List.of("IPv4", "handover");
   }
 
   @Override
@@ -65,13 +72,8 @@ final class PublicPrefix implements Feature.Path {
   public void furnish(World world) {
     give(world, Witnesses.TENANT, "c");
     for (String tenant : Estates.TENANTS) {
-      subnets(world).forEach(subnet -> give(world, tenant, subnet));
+      subnets.forEach(subnet -> give(world, tenant, subnet));
     }
-  }
-
-  /** A provider network keeps the prefix of its segment. */
-  private static List<String> subnets(World world) {
-    return world.features(Segments.class).findAny().isPresent() ? List.of("b") : List.of("a", "b");
   }
 
   /** While a gateway may lag, no prefix passes to another tenant. */
