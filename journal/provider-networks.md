@@ -23,7 +23,7 @@ An uplink that is a VLAN device gets no such rules, so nothing is tagged twice. 
 
 ## Every rule is the port's own
 
-`ProviderPort` and `ProviderLink` have up to 18 rules for a port, and 13 more with IPv6, all on its own switch. So no other switch has to be up to date.
+`ProviderPort` and `ProviderLink` have up to 19 rules for a port, and 14 more with IPv6, all on its own switch. So no other switch has to be up to date.
 The port repeats its `PhysicalSegment`, so the limits can count these rules from the port alone. Rules for each network would be fewer, but go to the whole span, and tenants on one segment could not be told apart.
 
 - **The filter sees the outside.** A leaving frame is addressed to `EXIT_MAC`, and one that enters gets the gateway's MAC as its source. That also erases any forged note.
@@ -60,7 +60,8 @@ The agent asked for a neighbour from the packet's source address, which here is 
 ## Migration
 
 What enters from the wire goes through `LOCATE`, so either switch relays it as it would a neighbour's packet. Delivering it at once on the destination would be one hop shorter, but a neighbour there sends before the guest has moved.
-QEMU's RARP goes to the uplink. Until the binding has moved, the destination stores no SYN, so the guest's SYN-ACK is an unproven reply. No machine can prove it, so an arriving port may send those.
+QEMU's RARP goes to the uplink. Until the binding has moved, the destination stores no SYN, so the guest's SYN-ACK is an unproven reply. No machine can prove it, so an arriving port may send a SYN-ACK by its ingress rules alone.
+At first it could send any unproven reply. The packet model found in its 110th round that a guest with no egress rule could then send UDP anywhere.
 
 ## Under Neutron
 

@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("ea40406ed7db81d9", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("2593177d1dddec76"),
+    CONNECTIONS("18ac9b9f8e23cc26"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("19dd080069f08b87");

@@ -21,6 +21,8 @@ import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Twins;
+import dev.tern.pipeline.core.VouchedRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -66,6 +68,12 @@ record ProviderPort(
             own().and(NO_PORT).and(Register.INBOUND.is(1)),
             Action.set(ETH_SRC, Packets.GATEWAY_MAC),
             Table.LOCATE.call()));
+    if (here.equals(port.migratingTo())) {
+      rules.add(answeringOnArrival(Packets.TCP_SYN_ACK));
+      if (port.ip6() != null) {
+        rules.add(answeringOnArrival(Twins.twin(Packets.TCP_SYN_ACK)));
+      }
+    }
     if (subnet.dhcp().on()) { // A renewal is addressed to the physical router.
       rules.add(Table.FORWARD.rule(4, own().and(Dhcp.REQUEST), Table.LEASE.call()));
     }
@@ -111,6 +119,15 @@ record ProviderPort(
             own().and(NETWORK.is(OFFERED)).and(ROUTER.is(0)),
             Register.LABEL_MARK.set(mark),
             Table.TO_INTERFACE.call()));
+  }
+
+  /** A {@link Migration}'s destination has not stored the SYN, and no machine can vouch for it. */
+  private Rule answeringOnArrival(Match synAck) {
+    return Table.TO_SEGMENT.rule(
+        Segments.BARRED_PRIORITY + 1,
+        own().and(synAck).and(VouchedRole.UNPROVEN_REPLY.made()),
+        VouchedRole.EITHER.make(),
+        Table.TO_SEGMENT.call());
   }
 
   /** The zone is its priority, so an address that passes on never has two rules with one key. */

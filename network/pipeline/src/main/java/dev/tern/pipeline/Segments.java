@@ -65,7 +65,7 @@ final class Segments {
   static int mostRules(Port port) {
     return port.segment() == null
         ? 0
-        : 18 + (port.ip6() == null ? 0 : 13) + 5 * port.pairs().size();
+        : 19 + (port.ip6() == null ? 0 : 14) + 5 * port.pairs().size();
   }
 
   static long mark(PhysicalSegment segment) {
@@ -124,11 +124,7 @@ final class Segments {
    */
   static List<Rule> barred(Match own, boolean withIpv6) {
     var rules = new ArrayList<Rule>();
-    // A guest that has just moved here must answer all the same.
-    rules.add(
-        Table.TO_SEGMENT.rule(
-            BARRED_PRIORITY,
-            own.and(VouchedRole.UNPROVEN_REPLY.made()).and(Register.ARRIVING.is(0))));
+    rules.add(Table.TO_SEGMENT.rule(BARRED_PRIORITY, own.and(VouchedRole.UNPROVEN_REPLY.made())));
     rules.add(
         Table.TO_SEGMENT.rule(
             BARRED_PRIORITY, own.and(HUSHED.is(1)).and(Register.SERVICE_PORT.is(Packets.GENEVE))));

@@ -48,8 +48,8 @@ public final class RuleEstimate {
   private static final int LOCAL_PER_IP6 = 2;
   private static final int SHARED_PER_CIDR6 = 4;
   private static final int LOCAL_PER_PUBLIC6 = 4;
-  private static final int LOCAL_PER_SEGMENT = 18;
-  private static final int LOCAL_PER_SEGMENT6 = 13;
+  private static final int LOCAL_PER_SEGMENT = 19;
+  private static final int LOCAL_PER_SEGMENT6 = 14;
   private static final int LOCAL_PER_SEGMENT_PAIR = 5;
   private static final int LOCAL_PER_SEGMENT_ROUTER = 20;
   private static final int SHARED_PER_SEGMENT = 5;

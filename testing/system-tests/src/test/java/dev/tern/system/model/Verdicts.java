@@ -134,6 +134,16 @@ final class Verdicts {
               && !missesErrors(way, way.stations.getFirst(), !reply);
       return Verdict.of(leaves, known && due(way) && judge(way, reply) == Verdict.REQUIRED);
     }
+    if (reply
+        && dialogue.sequenced()
+        && !body.opens()
+        && !body.isError()
+        && way.neighbour.isPresent()
+        && way.stations.getFirst().arriving()
+        && judge(way, true) != Verdict.REQUIRED) {
+      // No machine can vouch for the SYN-ACK of a guest that has just moved.
+      return Verdict.of(leaves(way, true, false), false);
+    }
     if (!body.opens()
         && way.stations.stream()
             .skip(answersAfterMoving(way) ? 1 : 0)
@@ -141,13 +151,6 @@ final class Verdicts {
       return Verdict.FORBIDDEN;
     }
     Verdict verdict = judge(way, reply);
-    if (verdict == Verdict.FORBIDDEN
-        && reply
-        && way.neighbour.isPresent()
-        && way.stations.getFirst().arriving()) {
-      // No machine can vouch for a guest that has just moved, so its ingress rules are enough.
-      return Verdict.of(leaves(way, true, false), false);
-    }
     if (verdict == Verdict.FORBIDDEN
         && !body.peer(way.packet).equals(way.packet.from().address())) {
       // An error from a router on the way may also pass as that router's own packet.

@@ -404,6 +404,25 @@ class ProviderNetworkTest {
   }
 
   @Test
+  void aGuestThatHasJustMovedSendsNothingByItsIngressRules() {
+    provide("flat", null);
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.2", ALL_IN).bind("hv-1"));
+    vm.port().patch("'migrating_to':'hv-2'");
+    vm.prepare("hv-2");
+    vm.switchOver();
+
+    assertThat(pings("flat", "10.0.1.2", Site.PATIENCE_SECONDS)).isTrue();
+    heardFrom(vm);
+    vm.run("bash -c echo>/dev/udp/10.0.1.1/4000");
+    assertThat(pings("flat", "10.0.1.2", Site.PATIENCE_SECONDS)).isTrue();
+    assertThat(heardFrom(vm))
+        .as("the protocols of its IP packets")
+        .filteredOn(frame -> frame.startsWith("0800", 24))
+        .map(frame -> frame.substring(46, 48))
+        .containsOnly("01");
+  }
+
+  @Test
   void theRarpOfAMovedGuestReachesThePhysicalSwitches() {
     provide("flat", 100);
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-1");
