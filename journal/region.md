@@ -23,6 +23,14 @@ The first set answered all but the last, whose code was not ready. A second set 
 
 A third set asks the first seven again of the release's code. Its hosts of switches get four cores, since two were 81% busy at 20,000 changes a second, and 92% under the giant.
 
+A fourth set asks of 0.8.0's code what the third missed or left out. It judges each change by the usual 10 s, outside the outage itself, and profiles every row.
+
+10. Is calm's p99 within 1.5 times the floor's, and do 20,000 changes a second pass for five minutes with no 429?
+11. Which is the highest rate that is installed within the bound for a minute, and which thread is then full? It should be 40,000. One machine's cores are full at half of that.
+12. Do the cut's 7.3 s and the total loss's 28 s without a save come again? Neither has shown on one machine.
+
+It has the third set's machines, and six generators for the higher rates: 90 machines and 396 cores. A fifth set repeats only the rows that miss, if their code has changed.
+
 ## Method
 
 On one machine, a quarter of the region passed: 3,750 switches and 8.0 million rules, at a mean fan-out of 43. The machine was busy with other work, so its times say nothing, and no larger part was tried.
