@@ -13,7 +13,7 @@ from pathlib import Path
 
 from plan import CONTROLLERS
 
-SAMPLE_SECONDS = 5
+SAMPLE_SECONDS = 2
 PROBES_A_SECOND = 25
 PROBE = struct.Struct("!?d")  # Whether it is the answer, and when it was sent.
 PROGRESS = {"committed": "committed_group", "installed": "installed_group", "lagging": "lagging_switches"}
