@@ -122,6 +122,36 @@ class AwaySwitchesTest {
   }
 
   @Test
+  void aControllerThatIsShortOfTimeGivesASwitchUpJustAsSoon() {
+    bed.machine(2).host().pause();
+    var answer = bed.await(new AwaitedChange(bed.plug(1, 1, 2), 1).onReachable(), ofSeconds(10));
+    long began = bed.world.nanoTime();
+    while (!answer.isDone()) {
+      bed.hosts.get("chassis-0").pause();
+      bed.world.run(ofMillis(25));
+      bed.hosts.get("chassis-0").resume();
+      bed.world.run(ofMillis(5));
+    }
+    assertThat(answer.join().reached()).isTrue();
+    assertThat(Duration.ofNanos(bed.world.nanoTime() - began))
+        .isBetween(ofMillis(1200), ofMillis(1700));
+  }
+
+  @Test
+  void theTimeInWhichControllersStoodStillIsHeldAgainstNoSwitch() {
+    bed.machine(2).host().pause();
+    var answer = bed.await(new AwaitedChange(bed.plug(1, 1, 2), 1).onReachable(), ofSeconds(10));
+    bed.world.run(ofMillis(400));
+    List.of("chassis-0", "chassis-1").forEach(name -> bed.hosts.get(name).pause());
+    bed.world.run(ofSeconds(2));
+    List.of("chassis-0", "chassis-1").forEach(name -> bed.hosts.get(name).resume());
+    bed.world.run(ofMillis(500));
+    bed.machine(2).host().resume();
+    bed.until(answer::isDone);
+    assertThat(answer.join().installed()).isTrue();
+  }
+
+  @Test
   void aReplicaWithoutItsTwinIsBelievedOnlyWhileAMajorityHearsNoOther() {
     var elsewhere = new AtomicReference<>(Optional.of(Set.of("chassis-0", "chassis-1")));
     bed.installs.absences.inquireBy(answer -> answer.accept(elsewhere.get()));

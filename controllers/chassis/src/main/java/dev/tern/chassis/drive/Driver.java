@@ -79,6 +79,9 @@ public final class Driver {
   /** With fewer switches than this on the node, not every tick has a ping. */
   private static final int FEW_SWITCHES = 10;
 
+  /** A busy driver gets few ticks. If they are further apart than this, it has stood still. */
+  private static final long LONGEST_TICK_NANOS = 5 * ChassisTimings.TICK_NANOS;
+
   private final Listener listener;
   private final List<SwitchPartition> partitions = new ArrayList<>();
   private final Outlet outlet;
@@ -102,10 +105,14 @@ public final class Driver {
   /** Until then, switches are only read. */
   boolean mayWrite;
 
+  /** The time that the last tick stands for. */
+  long tickNanos;
+
   boolean leaderless;
   Assignment assignment;
   private @Nullable Tick tick;
   private int ticksDue;
+  private long tickedAt;
   private boolean settleQueued;
   private boolean hasNews;
   private boolean newsUrgent;
@@ -303,6 +310,8 @@ public final class Driver {
   }
 
   private void runTick(Tick due) {
+    tickNanos = Math.clamp(now - tickedAt, 0, LONGEST_TICK_NANOS);
+    tickedAt = now;
     leaderless = due.leaderless;
     assignment = due.assignment;
     rest.tick(now);

@@ -76,6 +76,7 @@ record Silence(SwitchControl control) {
   /** A switch is also silent while it gathers a dump, or commits a large bundle. */
   boolean outOfReach(Session open) {
     int rules = open.streaming() ? Math.max(control.table.rules, control.backlog.rules()) : 0;
-    return open.quietTicks() >= HUNG_TICKS + rules / Job.RULES_PER_TICK;
+    long ticks = Math.max(open.quietTicks(), open.quietNanos() / ChassisTimings.TICK_NANOS);
+    return ticks >= HUNG_TICKS + rules / Job.RULES_PER_TICK;
   }
 }

@@ -451,7 +451,7 @@ final class SwitchControl implements Session.Listener {
     }
     boolean awaiting = false;
     if (session != null) {
-      session.tick();
+      session.tick(driver.tickNanos);
       awaiting = session.awaiting();
       if (session.quietTicks() == Silence.SUSPECT_TICKS) {
         driver.rounds.fellSilent();
