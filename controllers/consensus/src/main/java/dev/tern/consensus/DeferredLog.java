@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,6 +136,16 @@ public final class DeferredLog<R> implements ReplicatedLog<R> {
   public @Nullable DiskTrouble diskTrouble() {
     return ask(it -> Optional.ofNullable(it.diskTrouble()), Optional.<DiskTrouble>empty())
         .orElse(null);
+  }
+
+  @Override
+  public void tellMembers(Supplier<byte[]> note) {
+    onceStarted(it -> it.tellMembers(note));
+  }
+
+  @Override
+  public Optional<byte[]> noteOf(String member, long sinceNanos) {
+    return ask(it -> it.noteOf(member, sinceNanos), Optional.empty());
   }
 
   @Override

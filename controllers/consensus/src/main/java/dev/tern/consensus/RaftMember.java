@@ -46,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -464,6 +465,16 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   @Override
   public @Nullable DiskTrouble diskTrouble() {
     return disk.trouble();
+  }
+
+  @Override
+  public void tellMembers(Supplier<byte[]> note) {
+    peers.notes.tell(note);
+  }
+
+  @Override
+  public Optional<byte[]> noteOf(String member, long sinceNanos) {
+    return peers.notes.of(member, sinceNanos);
   }
 
   @Override

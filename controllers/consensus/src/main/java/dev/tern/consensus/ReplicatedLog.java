@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +105,15 @@ public interface ReplicatedLog<R> extends AutoCloseable {
 
   /** The voters that it is in touch with, itself first, also those that its cluster file lacks. */
   List<Member> voters();
+
+  /**
+   * Has the other members told a few bytes several times a second, on links that no client can
+   * crowd. The supplier is called on the log's loop.
+   */
+  void tellMembers(Supplier<byte[]> note);
+
+  /** What a member has told since then, on the host's clock. Release 0.7.0 tells nothing. */
+  Optional<byte[]> noteOf(String member, long sinceNanos);
 
   /**
    * Makes exactly these input controllers the voters, one step at a time. New ones must be running.

@@ -66,6 +66,23 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void aMembersNoteReachesTheOthersAndIsNoNewerThanItsStop() {
+    found("a", "b", "c");
+    long began = System.nanoTime();
+    members.log("b").tellMembers(() -> new byte[] {7, 8});
+    for (String other : members.others("b")) {
+      members.await("the note", () -> members.log(other).noteOf("b", began).isPresent());
+      assertThat(members.log(other).noteOf("b", began)).hasValue(new byte[] {7, 8});
+    }
+    assertThat(members.log("b").noteOf("a", began)).isEmpty();
+    members.stop("b");
+    long stopped = System.nanoTime();
+    members.log("c").tellMembers(() -> new byte[] {9});
+    members.await("a later note", () -> members.log("a").noteOf("c", stopped).isPresent());
+    assertThat(members.log("a").noteOf("b", stopped)).isEmpty();
+  }
+
+  @Test
   void aReadSeesWhatAnotherMemberAcknowledged() {
     found("a", "b", "c");
     for (int i = 0; i < 50; i++) {

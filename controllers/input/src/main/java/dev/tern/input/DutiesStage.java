@@ -19,6 +19,7 @@ import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.rollout.Rollouts;
 import dev.tern.input.status.RollCall;
+import dev.tern.input.waits.ChassisInquiry;
 import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.PortStates;
 import dev.tern.input.write.KeyClock;
@@ -78,6 +79,12 @@ final class DutiesStage {
     Installs installs = links.installs;
     Workers workers = setup.workers();
     links.probes.start();
+    links.log.tellMembers(
+        () ->
+            new ChassisInquiry.Hearing(
+                    monitor.ready() && setup.host().stuckLoop().isEmpty(),
+                    installs.absences.heardHere())
+                .toNote());
     setup.atClose().accept(links.probes::close);
     var duties = new Duties(links.installsLoop);
     monitor.addTo(duties, workers.housekeeping());

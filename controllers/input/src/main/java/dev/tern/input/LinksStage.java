@@ -76,7 +76,7 @@ final class LinksStage {
             log::doubt));
     installs.recordSeatsIn(new LoggedSeats(configuration, log::leads));
     installs.absences.inquireBy(
-        new ChassisInquiry(health, installsLoop, () -> log.status().members()));
+        new ChassisInquiry(health, log::noteOf, installsLoop, () -> log.status().members()));
   }
 
   /** Opens both ports, and gives what serves the logical controllers' one. */

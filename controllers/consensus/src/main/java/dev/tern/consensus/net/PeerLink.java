@@ -14,6 +14,7 @@ import dev.tern.node.LinkHandler;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -348,7 +349,8 @@ public final class PeerLink implements LinkHandler {
                       .writeBoolean(pong.heldUp())
                       .writeBoolean(pong.diskHangs())
                       .writeBoolean(pong.diskFull())
-                      .writeBoolean(peers.awaitsWitness));
+                      .writeBoolean(peers.awaitsWitness)
+                      .writeBytes(peers.notes.own()));
         }
       }
       case PONG -> {
@@ -368,6 +370,7 @@ public final class PeerLink implements LinkHandler {
           if (frame.isReadable() && frame.readBoolean()) {
             precedenceNanos = peers.loop.nanoTime();
           }
+          peers.notes.heard(name, askedNanos, ByteBufUtil.getBytes(frame));
         }
       }
       case CALL -> {

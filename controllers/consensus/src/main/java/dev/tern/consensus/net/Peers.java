@@ -81,6 +81,7 @@ public final class Peers {
   final Listener listener;
   long ticks;
   final VoterRollCall rollCall = new VoterRollCall();
+  public final PeerNotes notes = new PeerNotes();
   LogEnd logAsVoter = LogEnd.EMPTY;
   LongUnaryOperator digests = _ -> 0;
   boolean awaitsWitness;

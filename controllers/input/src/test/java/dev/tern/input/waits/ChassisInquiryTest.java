@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Controllers;
+import dev.tern.input.waits.ChassisInquiry.Hearing;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
 import dev.tern.node.Layers;
@@ -30,6 +31,8 @@ class ChassisInquiryTest {
   private final SimWorld world = new SimWorld(1);
   private final Map<String, Duration> delays =
       new HashMap<>(Map.of("input-1", ofMillis(5), "input-2", SILENT));
+  private final Map<String, Hearing> notes = new HashMap<>();
+  private long toldNanos = Long.MIN_VALUE;
   private final ClusterFile file =
       new ClusterFile(
           ClusterFile.FORMAT,
@@ -46,6 +49,10 @@ class ChassisInquiryTest {
               new Controllers(file, "input-0", file::inputs, () -> "input-0"),
               this::probe,
               world::nanoTime),
+          (member, since) ->
+              Optional.ofNullable(notes.get(member))
+                  .filter(_ -> toldNanos >= since)
+                  .map(Hearing::toNote),
           world.host("input-0").newLoop("installs"),
           () -> List.of("input-0", "input-1", "input-2"));
 
@@ -84,6 +91,21 @@ class ChassisInquiryTest {
     ask(ofSeconds(5));
     delays.put("input-2", ofMillis(400));
     assertThat(ask(ofMillis(410))).contains(Set.of("input-1", "input-2"));
+  }
+
+  @Test
+  void aMemberWhoseApiIsCrowdedCountsByANoteFromAfterTheQuestionIfItIsReady() {
+    delays.put("input-1", SILENT);
+    notes.put("input-1", new Hearing(true, Set.of("chassis-0", "chassis-3")));
+    world.after(ofMillis(40), () -> toldNanos = world.nanoTime());
+    assertThat(ask(ofMillis(510))).contains(Set.of("chassis-0", "chassis-3"));
+    world.after(ofMillis(40), () -> toldNanos = world.nanoTime());
+    assertThat(ask(ofMillis(70))).contains(Set.of("chassis-0", "chassis-3"));
+    assertThat(ask(ofMillis(510))).isEmpty();
+
+    notes.put("input-1", new Hearing(false, Set.of()));
+    world.after(ofMillis(40), () -> toldNanos = world.nanoTime());
+    assertThat(ask(ofMillis(510))).isEmpty();
   }
 
   @Test
