@@ -60,7 +60,10 @@ def run(host):
     hosts = host.plan.roles["switches"]
     own, joined = host.args.scratch / "stretch", host.args.scratch / "forecast"
     files.take(host, host.plan.roles["generator"][0], "groups", host.record)
+    shutil.rmtree(own, ignore_errors=True)
     replayed = judge(host, "replay", "--record", host.record, "--forecast", own, "--parts", len(hosts), "--part", host.index)
+    if not (host.results / "check-replay.json").stat().st_size:
+        return "the replay ended early, as when memory runs out; run 'check' again here, where the others wait"
     for index in range(len(hosts)):
         paths = [own / "end", *(own / f"hv-{number}.steps" for number in host.plan.switch_numbers(index))]
         files.offer(host, f"forecast-{index}", [path for path in paths if path.exists()])
