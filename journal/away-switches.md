@@ -27,7 +27,7 @@ The third value lets a replica that has just started dial for seconds without un
 | Always ask the other members | One cut link to a chassis controller would stop the answers, though its twin can speak for it |
 | Ask them only if the replica does not hear its twin | Chosen |
 
-A replica now says whether its twin has lost the switch too. If not, the member reads the others' `hears_chassis` up to four times a second, and an answer counts for two. Without a majority it does not know, and waits.
+A replica now says whether its twin has lost the switch too. If not, the member asks the others which chassis controllers they hear, up to four times a second, and an answer counts for two. Without a majority it does not know, and waits.
 
 That inquiry first waited for every member, and a zone that is cut off takes one with it. A first probe of a member may take 2 s, by which time the answer no longer counted, and the next took 0.5 s.
 That fits [the region's](region.md) slowest answers after a cut, which took 2.83 and 2.87 s, and one on 400 switches on four busy cores 3.3 s.
@@ -36,6 +36,25 @@ A member now gets 0.5 s, and is not waited for while it stays silent. It is stil
 With that alone, the slowest answer on 200 switches went from 2.06 to 1.86 s, in one pair. On 400 switches and far busier cores it took 3.8 s, so the inquiry was not all.
 A switch's 1.2 s of silence count from when it is asked, and an idle one is asked once a second. So a driver that sees three switches fall silent now asks all its others, at most once in 5 s.
 The inquiry also begins after a third of a second without the twin, and not after a whole one. Letting one zone's silent switches count for the others was not built: it would call a switch out of reach that nobody has tried.
+
+## Two delays that only the region showed
+
+**Problem.** In [the region](region.md#the-cut), the slowest answers after four cuts took 5.2, 5.1, 2.8 and 4.6 s, though the election was over within a second. The profiles showed no thread of Tern's own work full.
+For the last two cuts, a temporary patch logged five times a second what the open waits were filed under.
+
+**The inquiry met the crowd that it caused.** Each wait holds a connection, and a slow change is sent to every member. So each took 14,400 new TLS connections within a few seconds, on two threads.
+One member's `/metrics` then gave no answer for 5 s. For just that long the *other* member, which had the same reports, ended almost no wait. That the inquiry timed out is inferred: the two logged cuts had no such crowd.
+
+| Option, none of them built but the last two | |
+| --- | --- |
+| More HTTP threads, or handshakes on other threads | Moves the limit. A member's question would still queue behind clients |
+| Every probe between members on the log's links | Needs a new kind of frame, at which 0.7.0 closes the link |
+| A few bytes in each pong, and the inquiry takes the last if that is under 250 ms old | `DutiesTest` then got a false `reached`: the note was from before the other member heard the twin |
+| The same bytes, but only from a ping after the question; `/status` is asked as well, and the first answer counts | Chosen |
+
+**A starved driver counted slowly.** The 1.2 s were 120 ticks, and a driver gets no tick until it has answered the last, so that one that stood still blames nobody.
+One chassis machine lost 65% of its time to its host. After the others had given their switches up, 400 switches were still `LATE` for 2 s, which is one node's share. Nearly every wait needs one of them.
+A tick now stands for the time since the last, up to 50 ms. With a tick every 30 ms, the simulated answer took 3.66 s, and now takes under 1.7. A pause still counts for 50 ms.
 
 ## Installed stays installed
 
