@@ -54,7 +54,7 @@ Nearly every entry caused one at each member, with two witnesses, two packets to
 
 - A member asks only the witness that answered first, until the next tick. Two more are asked for each 5 ms without an answer.
 - The receipt and the question go in one packet, and the file stays open between syncs.
-- After a consultation that several answers shared, the next waits 2 ms for each further answer, and 8 at most. A read, or a change that waits until it is installed, ends that rest.
+- After a consultation that several answers shared, the next waits 2 ms for each further answer. That is at most 4 ms and a quarter for each answer, and never over 8. A read, or a change that waits until it is installed, ends that rest.
 
 Each answer still has a consultation that began after it, so the guarantee is the same. Only plain acknowledgements under load come later.
 
@@ -62,6 +62,10 @@ Each answer still has a consultation that began after it, so the guarantee is th
 | --- | --- | --- |
 | Before, twice | 0.81, 0.82 | -1.5, -1.4 ms |
 | After, once | 0.48 | 2.1 ms |
+
+With 8 ms as the only limit, the acknowledgements' p99 at full size was 1.17 times 0.7.0's. At that load the lower limit comes to about 5 ms.
+The same small cluster ran with flat limits of 8 and 5 ms, in turns on 8 cores. An acknowledgement's median was 2.1, 2.0 and 1.4 ms after the install's, against 0.4 and 0.5. The input layer took 0.05 cores more.
+Those cores were too few to show the p99, which was 29 to 39 ms.
 
 A third of what is left is the leader's giving to four witnesses every 10 ms. That stays, since it covers the loss of the one that was consulted.
 

@@ -15,6 +15,11 @@ public final class SharedConsultations {
   private static final long REST_NANOS_PER_FURTHER_ANSWER = MILLISECONDS.toNanos(2);
   private static final long MOST_REST_NANOS = MILLISECONDS.toNanos(8);
 
+  /** A rest adds to the slowest answers, so only a heavy load earns much more than this. */
+  private static final long SHORT_REST_NANOS = MILLISECONDS.toNanos(4);
+
+  private static final long LONG_REST_NANOS_PER_ANSWER = MILLISECONDS.toNanos(1) / 4;
+
   private enum State {
     IDLE,
     ASKING,
@@ -60,7 +65,8 @@ public final class SharedConsultations {
   private synchronized void begin() {
     rest.cancel();
     CompletableFuture<Void> joined = next;
-    long earned = Math.min(MOST_REST_NANOS, (answers - 1) * REST_NANOS_PER_FURTHER_ANSWER);
+    long most = Math.min(MOST_REST_NANOS, SHORT_REST_NANOS + answers * LONG_REST_NANOS_PER_ANSWER);
+    long earned = Math.min(most, (answers - 1) * REST_NANOS_PER_FURTHER_ANSWER);
     restNanos = Math.max(earned, restNanos * 3 / 4);
     long restUntil = loop.nanoTime() + restNanos;
     state = State.ASKING;

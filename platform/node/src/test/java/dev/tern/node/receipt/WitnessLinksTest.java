@@ -221,6 +221,19 @@ class WitnessLinksTest {
   }
 
   @Test
+  void underAnOrdinaryLoadNoAnswerWaitsLongForARest() {
+    world.maxDelay(Duration.ofNanos(200_000));
+    List<Long> waitedNanos = new ArrayList<>();
+    for (int answer = 0; answer < 600; answer++) {
+      long began = world.nanoTime();
+      var _ = giver.shared.join(false).thenRun(() -> waitedNanos.add(world.nanoTime() - began));
+      world.run(Duration.ofMillis(answer % 3 == 2 ? 3 : 0));
+    }
+    world.run(SOON);
+    assertThat(waitedNanos).hasSize(600).allMatch(nanos -> nanos < 6_500_000);
+  }
+
+  @Test
   void neitherAnUrgentAnswerNorALoneClientWaitsForARest() {
     world.maxDelay(Duration.ofNanos(200_000));
     for (int round = 0; round < 10; round++) {
