@@ -63,7 +63,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | --- | --- |
 | [state-machine](state-machine.md) | Checking a change against its end state; remembered answers as pages of bytes |
 | [apply-thread](apply-thread.md) | Overlapping cache misses on one thread, against a second thread; the input controllers' collector |
-| [input-rate](input-rate.md) | What a change costs the input layer, stage by stage; why one thread misses twice the rate, and lanes |
+| [input-rate](input-rate.md) | What a change costs the input layer, stage by stage; why one thread misses twice the rate, helper threads and lanes; the highest rate |
 | [state-as-bytes](state-as-bytes.md) | Each tenant as one array; looking ahead over commands; what a change says that it did |
 | [one-copy](one-copy.md) | Holding the state once, in tables that reads and dry runs share |
 | [views](views.md) | Reads and dry runs off the apply thread; ETags |

@@ -4,7 +4,7 @@
 
 Three input controllers alone should save twice the changes a second of 0.7.0, and at best 100,000. Each applies every change on one thread, which fills first.
 
-**That was missed: they save about 1.4 times as many.** One thread does not get there with these rules, and [lanes](#lanes) were not finished.
+**That was missed: they save 1.25 to 1.4 times as many.** One thread does not get there with these rules, [helper threads](#a-second-attempt) gain nothing, and [lanes](#lanes) were not finished.
 
 ## Measuring
 
@@ -96,6 +96,60 @@ The three ran side by side on other cores. With guests, a floating IP makes each
 
 A second thread for views, answers and the history was not built. They are 15% of the profile, less the hand-over. It would need the names that a resource had at its change, and the room for answers before they are written.
 With the default inlining as well, that would come to about 1.7 times.
+
+## A second attempt
+
+At `8e6c6517` with reverts and the trims below, on an idle 32-core virtual machine, in turns (`threads.py --logical 1 --chassis 1 --warm-up 16s`, 8 s each).
+The apply thread was 89 to 100% busy in every run, and nothing was turned away. So neither admission nor the client is the limit.
+
+| | Changes a second | Applying, µs in each replica | Collectors, µs in all | GB |
+| --- | --- | --- | --- | --- |
+| 0.7.0 | 35,600; 34,800; 31,900 | 27; 28; 30 | 10 to 12 | 4.7 to 5.6 |
+| **Default settings** | **45,400; 30,800\*; 43,400** | 20; 28\*; 21 | 8 to 11 | 3.8 to 4.2 |
+| Up to 768 MB of young generation | 45,900; 46,200; 35,000\* | 20; 20; 26\* | 3 to 8 | 5.3 |
+| That, and the JVM's default inlining | 51,000; 48,300\*; 48,700 | 19; 19\*; 19 | 4 | 5.4 |
+
+\* The machine waited 60 s for its host in that pair of runs, or 20 s for the third row. Elsewhere it waited 13 s at most.
+
+The medians give **1.25 times**. Keeping [past states](revert.md) costs 7.5 µs of the 173, on a thread of its own. It writes as soon as 4,096 resources wait, so that collections copy fewer of them; that was not timed alone.
+The options stay as they are: a third more memory buys 2%, and the inlining's 7% costs [every restart](cold-start.md#the-compiler).
+
+**The same code takes 9.5 µs on a quiet machine, and 18 on a full one,** with the same log and build. In three real controllers it takes 16 to 21, and its profile has the same shape as alone.
+So the neighbours on the cores and in the last cache probably decide more than any method does. These machines show no hardware counters that could confirm it.
+
+Without looking ahead and decoding, a port takes 5.0 µs to delete, 7.3 to create and 10.4 to move. The 2% of changes that make or delete a tenant take a fifth of the time.
+
+| The state machine alone, in turns, with equal hashes | Its time |
+| --- | --- |
+| **Kept:** one search for each count that changes, no object between an answer and its bytes, no streams in a small tenant's deletion | 0.96 and 0.98, in two pairs |
+| Those, and each field's getter joined into one method handle (`joined-getters.patch`) | 1.00 of the time before both. The compiler did not inline the step, so the call stayed indirect |
+| Another thread decodes and hashes the commands (`helper-thread.patch`) | 1.01. It takes 4% off the thread, which then has to fetch the results from the other core |
+| That thread also fetches what they will touch (`FETCHES` in the patch, which is unsafe) | 1.05 |
+| Looking ahead over 24 commands | 1.09 |
+| Non-temporal, further or no prefetching for allocation; full object headers | 1.00; 1.05; 1.00; 1.03, where two equal processes differed by 1.06 |
+
+The others are one run each. Two more designs were only worked out from the profile, and **not built**:
+
+- **A thread that finishes changes** could take views, kept answers, the history and the net effect: 17% of the apply thread. The room for answers would lag behind the changes that it must judge. It would give 1.5 times.
+- **Lanes with exactly the serial results.** A change's revision and keys count all earlier changes, and its seats all those on its switch. So lanes would guess these, and a serial pass would check the guesses and write what tenants share.
+  That pass is a third of the work. New and deleted tenants, and a tenant's second change in a wave, stay serial too, which makes about 57%. Four lanes then gain 1.4 times at best, and each refusal spoils the rest of its wave.
+
+So only striped numbers, as below, leave nothing serial.
+
+## The highest rate
+
+The whole cluster, with 4,000 switches on one idle 32-core machine: `./tern bench --rate R --warm-up 14s --duration 10s`, with a new seed each time. The two took turns, each rate ran once, and the checker always passed.
+
+| | Changes a second | Install p50; p99, ms | Cores: input, logical, chassis; switches | Waited for the host, s |
+| --- | --- | --- | --- | --- |
+| 0.7.0 | 6,000 | 21; 65 | 4.9, 1.6, 7.7; 7.7 | 16 |
+| | 7,000 | 18; 46 | 4.9, 1.5, 8.4; 8.4 | 2 |
+| | 8,000 | 92; 252 | 5.3, 1.7, 6.2; 5.7 | **95** |
+| `8e6c6517` | 9,000 | 22; 60 | 4.5, 1.2, 8.3; 9.0 | 10 |
+| | 10,500 | 27; 70 | 4.8, 1.3, 8.3; 8.9 | 4 |
+| | 12,000 | 45; 113 | 5.0, 1.4, 7.5; 8.0 | 19 |
+
+The highest rates under 100 ms are 7,000 and 10,500. But 0.7.0's run at 8,000 timed the host, so **that does not show 1.5 times.** The chassis layer and the switches set this rate, and not the input layer.
 
 ## Lanes
 

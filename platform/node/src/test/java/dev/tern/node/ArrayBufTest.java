@@ -24,6 +24,7 @@ class ArrayBufTest {
         out.writeByte(random.nextInt()).writeInt(random.nextInt()).writeLong(random.nextLong());
         Wire.writeVarLong(out.writeShort(i), random.nextLong() >>> i);
         Wire.writeString(out, "aé€".repeat(i % 50));
+        Wire.writeString(out, "a".repeat(i % 19) + (i % 3 == 0 ? "é" : ""));
       }
     }
     assertThat(ours.toBytes()).isEqualTo(ByteBufUtil.getBytes(nettys));
@@ -42,6 +43,7 @@ class ArrayBufTest {
         in.readLong(),
         in.readShort(),
         Wire.readVarLong(in),
+        Wire.readString(in),
         Wire.readString(in));
   }
 

@@ -31,7 +31,14 @@ class SharedTableTest {
     void put(long key, long value) {
       assertThat(numbers.number(key)).isEqualTo(expected.getOrDefault(key, 0L));
       assertThat(objects.get(key)).isEqualTo(expected.get(key));
-      numbers = numbers.withNumber(edition, key, value);
+      long had = expected.getOrDefault(key, 0L);
+      if (key % 3 == 0) {
+        numbers = numbers.withNumber(edition, key, value);
+      } else {
+        numbers = numbers.toWrite(edition);
+        assertThat(key % 2 == 0 ? numbers.swap(key, value) : numbers.add(key, value - had))
+            .isEqualTo(had);
+      }
       objects = objects.with(edition, key, value == 0 ? null : value);
       var _ = value == 0 ? expected.remove(key) : expected.put(key, value);
     }
