@@ -23,7 +23,7 @@ choose, and it rewrites. One visit would do if the agent chose, but it would the
 The prototype compared groups and `multipath`'s own algorithms. With each, about 90% of flows went elsewhere on a build with SSE4.2.
 Only the hash of the source MAC is the same everywhere, so the client is put there, and hashed to one of 64 slots until one is filled.
 
-A switch's cache needs an entry for each value that is hashed, so only 8 bits of the client's port count. The prototype had 6, with which one client
+A switch's cache needs an entry for each value that is hashed, so only 8 bits of the client's port counted, and [now 6 do](cached-flows.md#the-third-step). The prototype had 6, with which one client
 would leave a third of 64 members idle. The busiest member's share over the mean, median and worst of 200 sets of clients, computed with the switch's hash:
 
 | Members | 1 client | 10 | 100 |

@@ -85,8 +85,47 @@ And no range got its digits, since a match was asked for an `xreg` field, which 
 | The same: a balancer | 166 (155 to 199) | 479 (447 to 527) |
 | Floating IP, three minutes later, five runs | 367 (295 to 532) | 465 (413 to 569) |
 
-**So there Tern misses OVN's rate by more than a fifth.** With no traffic, its emulated machine was still 13 to 24% busy, and OVN's 3%: three agents and their services run on those two cores.
-Its guests also have feeders. Neither was ruled out by a run. Each balanced run must first fill an empty cache with some 550 flows.
+## The third step
+
+Those figures missed OVN's by more than a fifth in three rows, for three causes.
+
+**A note of its own.** The first answer of each filtered connection visited the tracker once more, to leave the note for ICMP errors, and that took a cached flow.
+The opener's first packet has all that the note needs, so it is now written with the mark. The port is read from the header, since a register would split the flows that follow by port.
+
+**A balancer's draws.** Each run had to fill an empty cache with some 550 flows, and an upcall takes milliseconds under emulation. OVN has the datapath hash the packet, which differs between hosts, so it cannot draw a lost pin alike.
+Fewer bits alone would be uneven: of 64 hashed draws, one of two members gets 35 on average. So a client's first try among the lowest 2, 4, 8 and so on slots is now exactly even, and only further tries are hashed.
+`FirstTries` has the rules, 82 of them on a switch with a balancer.
+
+| Flows for TCP's draws, by construction | Before | Now |
+| --- | --- | --- |
+| 2, 4, 8 or 16 members in the lowest slots | 1,024 | 64 |
+| 3; 10 | 1,024 | 112; 136 |
+| Any number | 1,024 | at most 256 |
+
+The price is that one client alone has 64 draws, where it had 256. With a power of two they are shared exactly. With 33 members, some get one draw and others several.
+Drawing by the port alone would have halved the flows again, but devices that all start from one source port would then meet at one member.
+
+**The agents' idle work.** With no traffic, Tern's emulated machine is 13 to 24% busy and OVN's 3%. Three agents share its two cores, and emulation makes their timers dear.
+In 20 s, `ovs-vswitchd` spent 1.8 s, chiefly on their requests, the upkeep 0.7, the guard of the miss queues 0.7, and the answers, the traffic watch and the feeders' review about 0.2 each.
+
+| Connections a second on an emulated kernel; medians and ranges | Tern | OVN | Tern with its agents paused |
+| --- | --- | --- | --- |
+| Floating IP, three alternating runs | 350 (282 to 398) | 454 (380 to 478) | 502 (490 to 527) |
+| A balancer of two members, the same | 422 (394 to 596) | 526 (495 to 605) | 597 (401 to 750) |
+| Floating IP, five later runs | 475 (414 to 503) | 644 (478 to 724) | |
+| The balancer, the same | 536 (494 to 639) | 723 (580 to 901) | |
+
+**So OVN still opens 1.25 to 1.36 times as many there.** The balancer's gap was 2.9 times, and is now that of any path. The rules and the feeders are not the cause of the rest, since with the agents paused Tern was level or ahead.
+No timer was lengthened for this. Each bounds how soon a flood, a bad release or a lost device is noticed. No real kernel was at hand to show what they cost there.
+
+| In user space, three alternating runs on four cores of a crowded machine | Tern | OVN |
+| --- | --- | --- |
+| Cached flows for 2,000 outside clients | 15 | 13 |
+| Their p99 while another tenant makes 95 changes a second, ms | 4.4 (4.2 to 5.0) | 6.7 (5.1 to 6.7) |
+| Revalidators' cores meanwhile | 0.09 | 0.11 |
+| Connections a second: floating IP | 2,849 (2,531 to 2,878) | 2,081 (2,007 to 2,148) |
+| Source NAT | 2,108 (1,951 to 2,744) | 2,190 (2,002 to 2,299) |
+| A balancer, and its cached flows | 2,360 (1,817 to 2,402); 64 | 2,137 (2,133 to 2,305); 38 |
 
 ## A floating IP with no tracker
 
@@ -121,4 +160,4 @@ These were reasoned, and not built.
 
 A switch caches a flow for each value of the bits that an action copies, and translates all its flows again at every install.
 So no rule copies an outside address or a client's port for an ordinary packet. A `remote_cidr` is tried last, shortest prefix first, and copies only as far as that reaches.
-A balancer draws by 10 bits for TCP and 12 for UDP. For IPv6 the agent gives four tables prefix trees. No flow of an open connection matches the tracker's tuple, which network cards cannot.
+A balancer draws by 6 to 8 bits for TCP and 12 for UDP. For IPv6 the agent gives four tables prefix trees. No flow of an open connection matches the tracker's tuple, which network cards cannot.

@@ -77,7 +77,7 @@ class RulesVersionTest {
 
     IPV6("4da20ab9e01671cd", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
-    BALANCERS("ea40406ed7db81d9", EnumSet.range(Table.PINNED, Table.STAY)),
+    BALANCERS("18209904562f728c", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
     CONNECTIONS("18ac9b9f8e23cc26"),

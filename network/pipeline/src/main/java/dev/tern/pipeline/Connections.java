@@ -36,6 +36,7 @@ import dev.tern.pipeline.core.Aliases;
 import dev.tern.pipeline.core.Asking;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.Twins;
@@ -97,6 +98,7 @@ final class Connections {
                 Table.CONNECTION.rule(2, NOT_VALID),
                 Table.CONNECTION.rule(1, JUDGED.is(1), Table.PASSED.call()),
                 store(allowed.and(Register.STORE.is(1))),
+                Table.COMMIT.rule(IP, commit()),
                 // An error may be about a packet that went astray, so it settles no guess.
                 Table.VERDICT.rule(
                     6,
@@ -228,12 +230,18 @@ final class Connections {
         Register.DIGIT.set(0),
         Register.TALLY.set(0),
         Register.TALLIES.set(0),
-        Action.commit(
-            ZONE.slice(),
-            Table.TRACKED.id(),
+        Table.COMMIT.call());
+  }
+
+  /** Writes the mark and the label, with whatever else belongs there. */
+  static Action commit(Action... notes) {
+    List<Action> always =
+        List.of(
             Action.move(OWNER.slice().field(), MatchField.CT_MARK),
             Action.move(Register.BALANCED.slice(), Tracking.BALANCED),
-            Action.move(IDENTITY.slice(), LABEL)));
+            Action.move(IDENTITY.slice(), LABEL));
+    return Action.commit(
+        ZONE.slice(), Table.TRACKED.id(), Steps.of(always, notes).toArray(Action[]::new));
   }
 
   /**

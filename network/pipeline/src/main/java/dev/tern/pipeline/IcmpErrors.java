@@ -33,9 +33,10 @@ import java.util.stream.Stream;
  * ICMP errors that go the way of the first packet that the tracker saw, such as those for a server.
  * Open vSwitch skips every action that would read their connection's addresses, protocol or ports.
  *
- * <p>Such an error quotes a packet that went the other way. So the first of those to be allowed
- * leaves a note in the high half of the label, from which today's rules judge the error. It has
- * only the server's port, since reading the client's would cost a cache miss for each.
+ * <p>Such an error quotes a packet that went the other way. So the opener's first packet, or else
+ * the first of those to be allowed, leaves a note in the high half of the label, from which today's
+ * rules judge the error. It has only the server's port, since reading the client's would cost a
+ * cache miss for each.
  *
  * <p>The note has no room for an IPv6 address. An error from the port is addressed to it. One for
  * the port may come from any router, so the agent reads its {@link Quote}, and hands it back to the
@@ -135,6 +136,8 @@ final class IcmpErrors {
 
   private static List<Rule> byTheNote() {
     return List.of(
+        opening(Packets.TCP, MatchField.TCP_DST),
+        opening(Packets.UDP, MatchField.UDP_DST),
         noting(0),
         noting(1),
         Table.QUOTED.rule(UNREADABLE, ADDRESS.copyFrom(NOTED_REMOTE), Table.QUOTED_END.call()),
@@ -186,6 +189,26 @@ final class IcmpErrors {
   /** The bit that says that the note has the port that is judged with this value of REVERSED. */
   static Slice notedFor(int reversed) {
     return inNote(56 + reversed, 1);
+  }
+
+  /**
+   * An opener's first packet has all that the note needs, which spares the first answer a visit.
+   * The port comes from the header, so that it is in no register when the switch caches the rest.
+   */
+  private static Rule opening(int protocol, MatchField service) {
+    Slice one = Register.FILTERED.slice();
+    return Table.COMMIT.rule(
+        1,
+        Tracking.PLAIN
+            .withCtState(CtState.NEW, CtState.REPLY)
+            .with(MatchField.IP_PROTO, protocol)
+            .and(Register.FILTERED.is(1))
+            .and(Register.REVERSED.is(0)),
+        Connections.commit(
+            Action.move(one, notedFor(0)),
+            Action.move(ADDRESS.slice(), NOTED_REMOTE),
+            Action.move(service.all(), NOTED_SERVICE),
+            Action.move(PROTOCOL.slice(), NOTED_PROTOCOL)));
   }
 
   /** The user-space tracker would hold back a fragment's copy. An unfiltered port loads no port. */

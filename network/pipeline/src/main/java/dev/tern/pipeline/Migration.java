@@ -1,5 +1,7 @@
 package dev.tern.pipeline;
 
+import static dev.tern.universal.HandOverNote.RELAY_MACS;
+
 import dev.tern.model.AddressPair;
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
@@ -12,6 +14,7 @@ import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.VouchedRole;
+import dev.tern.universal.HandOverNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,10 +33,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Until the VM has moved, the second switch sees only one half of each connection, and its
  * tracker would take the rest for invalid. So there, only the VM's own packets make it remember a
  * TCP connection. Its SYN-ACK, if the ingress rules allow the connection, passes as a reply that
- * the receiver's switch must prove.
+ * the receiver's switch must prove. On the kernel's datapath the agents also copy what the first
+ * switch remembers, as a {@link HandOverNote} tells them.
  */
 final class Migration {
-  private static final long RELAY_MACS = Packets.GATEWAY_MAC | 0x01_0000;
   private static final int PRIORITY = Switching.PORT_PRIORITY + 1;
 
   private Migration() {}
@@ -99,7 +102,14 @@ final class Migration {
     }
     Match relayed = Switching.to(network, RELAY_MACS | here.seat());
     if (!port.sources().contains(here)) {
-      rules.add(rule(relayed, after(Action.set(MatchField.ETH_DST, port.mac()), arrival)));
+      List<Action> actions = after(Action.set(MatchField.ETH_DST, port.mac()), arrival);
+      if (second != null) {
+        boolean arriving = here.equals(second);
+        int peer = (arriving ? home : second).tunnelIp();
+        var note = new HandOverNote(port.key(), second.zone(), arriving, here.zone(), peer);
+        actions = after(note.action(), actions);
+      }
+      rules.add(rule(relayed, actions));
     } else if (!here.equals(port.sources().getLast())) {
       rules.add(rule(relayed, relayingTo(second, relay(home))));
     }

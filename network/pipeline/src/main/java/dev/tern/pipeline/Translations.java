@@ -123,6 +123,7 @@ final class Translations {
             sourceNat(),
             renumbering(),
             lateSyns(),
+            List.of(replyThatCameFirst()),
             PortlessFlows.base())
         .flatMap(List::stream)
         .toList();
@@ -213,6 +214,22 @@ final class Translations {
         Table.CONNECTION.rule(9, late.and(IN), toTheGuest, goOn),
         Table.CONNECTION.rule(10, reset.and(Register.TALLIES.is(0))),
         Table.CONNECTION.rule(9, reset, toTheGuest, goOn));
+  }
+
+  /**
+   * After a failover an entry may have had only the guest's replies. The kernel then calls each
+   * new, and translates it only if it is committed, which an unproven one must not be.
+   */
+  private static Rule replyThatCameFirst() {
+    return Table.TRANSLATED.rule(
+        REFUSAL_PRIORITY,
+        OUT.and(VouchedRole.UNPROVEN_REPLY.made())
+            .and(Register.NOTED.is(0))
+            .withCtState(CtState.NEW, CtState.SOURCE_NAT)
+            .with(OPENED_OUTSIDE, 1),
+        Register.TALLIES.copyTo(MatchField.IP_SRC),
+        Register.NOTED.set(1),
+        Table.TRANSLATED.call());
   }
 
   private static Rule noting(Match match, Action note) {

@@ -28,13 +28,17 @@ import java.util.List;
  * The choice of a request's member: the pinned one, or else a drawn one. The client is hashed to
  * one slot after another, until one has a member. So every switch draws alike, a member is one
  * rule, and a change of members moves only the draws that it must. Of Open vSwitch's hashes only
- * that of the source MAC is the same in every build, so the client is put there meanwhile.
+ * that of the source MAC is the same in every build, so the client is put there meanwhile. {@link
+ * FirstTries} spares most TCP clients the hashing.
  */
 final class Draws {
   /** Rounds, and tries in each. Two members are both missed by one client in 3,400. */
   private static final int TRIES = 16;
 
-  private static final Slice SLOT = PIN.lowBits(BalancerMacs.PIN_BITS - 1);
+  /** A switch caches a flow for each value of the bits that are drawn by. */
+  static final int PORT_BITS = 6;
+
+  static final Slice SLOT = PIN.lowBits(BalancerMacs.PIN_BITS - 1);
   private static final Slice EVEN_IF_DOWN = BalancerMacs.flagOf(PIN.slice());
   private static final int CLIENT_BITS =
       Balanced.CLIENT_ADDRESS.bits() + Balanced.CLIENT_PORT.bits();
@@ -64,18 +68,19 @@ final class Draws {
                         Action.set(EVEN_IF_DOWN, 0),
                         member),
                     Table.KEEP.rule(0, hasPin, pinned, member))));
+    rules.addAll(FirstTries.base());
     Carrier.ALL.forEach(carrier -> rules.add(client(carrier)));
     for (int protocol : List.of(Packets.TCP, Packets.UDP)) {
       int address = addressBits(protocol);
-      int port = portBits(protocol);
       rules.add(
           Table.CLIENT.rule(
               1,
-              Register.BY_AGENT.is(1).and(Register.PROTOCOL.is(protocol)),
+              TO_A_BALANCER.and(Register.BY_AGENT.is(1)).and(Register.PROTOCOL.is(protocol)),
               Steps.keeping(
                   List.of(Register.RIGHT.set(0)),
                   low(Balanced.CLIENT_ADDRESS, address),
-                  low(Balanced.CLIENT_PORT, port))));
+                  low(Balanced.CLIENT_PORT, PORT_BITS)),
+              FirstTries.beginRounds(protocol)));
     }
     List<Action> rounds = new ArrayList<>();
     List<Action> tries = new ArrayList<>();
@@ -84,35 +89,38 @@ final class Draws {
     rounds.add(move(Register.RIGHT.lowBits(CLIENT_BITS), ETH_SRC.slice(0, CLIENT_BITS)));
     for (int each = 0; each < TRIES; each++) {
       rounds.addAll(List.of(Action.set(ROUND, each), Table.ROUND.call()));
-      tries.addAll(List.of(new Action.HashSource(each, SLOT), member));
+      tries.addAll(List.of(new Action.HashSource(each, SLOT), Table.TRY.call()));
     }
-    rules.add(Table.ROUNDS.rule(0, Match.ANY, rounds, new Action.Pop(ETH_SRC.all())));
+    rules.add(Table.ROUNDS.rule(0, TO_A_BALANCER, rounds, new Action.Pop(ETH_SRC.all())));
     rules.add(Table.ROUND.rule(0, TO_A_BALANCER, tries));
     return rules;
   }
 
   private static Rule client(Carrier carrier) {
-    int address = addressBits(carrier.protocol());
-    int port = portBits(carrier.protocol());
+    int protocol = carrier.protocol();
     return Table.CLIENT.rule(
-        carrier.whole(),
+        0,
+        carrier.whole().and(TO_A_BALANCER),
+        loadClient(carrier, PORT_BITS),
+        FirstTries.beginRounds(protocol));
+  }
+
+  static List<Action> loadClient(Carrier carrier, int portBits) {
+    int address = addressBits(carrier.protocol());
+    return List.of(
         Register.RIGHT.set(0),
         move(carrier.source().slice(0, address), low(Balanced.CLIENT_ADDRESS, address)),
         move(
-            carrier.sourcePort().slice(Balanced.FIRST_PORT_BIT, port),
-            low(Balanced.CLIENT_PORT, port)));
+            carrier.sourcePort().slice(Balanced.FIRST_PORT_BIT, portBits),
+            low(Balanced.CLIENT_PORT, portBits)));
   }
 
-  /** A switch caches a flow for each value of the bits that are drawn by. */
-  private static int addressBits(int protocol) {
-    return protocol == Packets.TCP ? 2 : 6; // Many UDP clients send from one well-known port.
+  /** Many UDP clients send from one well-known port. */
+  static int addressBits(int protocol) {
+    return protocol == Packets.TCP ? 2 : 6;
   }
 
-  private static int portBits(int protocol) {
-    return protocol == Packets.TCP ? Balanced.CLIENT_PORT.bits() : 6;
-  }
-
-  private static Slice low(Slice of, int bits) {
+  static Slice low(Slice of, int bits) {
     return of.field().slice(of.offset(), bits);
   }
 
@@ -150,7 +158,9 @@ final class Draws {
       }
     }
     List<Action> draw =
-        drawn.size() > 1 ? List.of(Table.CLIENT.call(), Table.ROUNDS.call()) : List.of();
+        drawn.size() > 1
+            ? Steps.of(FirstTries.among(drawn), Table.CLIENT.call(), Table.ROUNDS.call())
+            : List.of();
     drawn.stream()
         .min(Comparator.comparingInt(Member::slot))
         .map(last -> Table.DRAW.rule(0, unchosen, draw, PIN.set(last.slot()), Table.MEMBER.call()))

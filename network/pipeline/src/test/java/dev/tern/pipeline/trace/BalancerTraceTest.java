@@ -8,6 +8,8 @@ import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.pipeline.Saved;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -68,6 +70,46 @@ class BalancerTraceTest {
     assertThat(draws()).isEqualTo(after);
     patch("load_balancer", "lb", "'members':['c','a']");
     assertThat(draws()).isEqualTo(after);
+  }
+
+  /** The pool grows across each power of two, and then loses its lowest slots. */
+  @Test
+  void tcpIsSpreadEvenlyAndMovesOnlyWhereItMust() {
+    List<String> members = new ArrayList<>();
+    List<String> before = List.of();
+    for (int size : List.of(2, 3, 4, 5, 8, 9, 16, 17, 33, 64)) {
+      List<String> added = new ArrayList<>();
+      while (members.size() < size) {
+        String name = "m" + members.size();
+        saved.accept(
+            "[{'op':'put','kind':'port','tenant':'t','name':'%s','subnet':'old','switch':'hv-1','security_groups':['g']}]"
+                .formatted(name));
+        members.add(name);
+        added.add(name);
+      }
+      if (size == 2) {
+        patch("load_balancer", "lb", "'members':[]");
+      }
+      patch("load_balancer", "lb", "'members':['" + String.join("','", members) + "']");
+      List<String> now = draws(64, 2);
+      for (int i = 0; i < before.size(); i++) {
+        assertThat(now.get(i).equals(before.get(i)) || added.contains(now.get(i))).isTrue();
+      }
+      int least = Integer.bitCount(size) == 1 ? 64 / size : 32 / Integer.highestOneBit(size);
+      assertThat(members).allMatch(each -> Collections.frequency(now, each) >= least);
+      if (size == 2 || size == 4) {
+        for (int step : List.of(1, 4, 8)) {
+          assertThat(draws(8, step)).as("in steps of %d", step).containsAll(members);
+        }
+      }
+      before = now;
+    }
+    patch("load_balancer", "lb", "'remove_members':['m0','m1','m5']");
+    List<String> after = draws(64, 2);
+    for (int i = 0; i < before.size(); i++) {
+      assertThat(after.get(i).equals(before.get(i)))
+          .isEqualTo(!List.of("m0", "m1", "m5").contains(before.get(i)));
+    }
   }
 
   @Test
@@ -135,8 +177,12 @@ class BalancerTraceTest {
   }
 
   private List<String> draws() {
-    return IntStream.range(0, 12)
-        .mapToObj(each -> trace("client", "tcp", "10.0.1.100", 40_000 + 2 * each).port())
+    return draws(12, 2);
+  }
+
+  private List<String> draws(int clients, int step) {
+    return IntStream.range(0, clients)
+        .mapToObj(each -> trace("client", "tcp", "10.0.1.100", 40_000 + step * each).port())
         .toList();
   }
 

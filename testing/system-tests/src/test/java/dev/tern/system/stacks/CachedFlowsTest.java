@@ -177,6 +177,12 @@ class CachedFlowsTest extends AtAGateway {
     outside.floatTo("vip");
     assertThat(cost(Outside.MACHINE, n -> far4(n) + "@" + (4000 + n % 4) + ">" + FLOATING))
         .isEqualTo(NOTHING);
+    site.forgetCachedVerdicts();
+    call(
+        Outside.MACHINE,
+        IntStream.range(0, 1024)
+            .mapToObj(n -> far4(n % 4) + "@" + (5000 + n / 4 * 2) + ">" + FLOATING));
+    assertThat(flows()).as("64 draws, and what two members need").isLessThan(128);
   }
 
   /** The kernel's tc, and so a network card, has no match for the tracker's addresses or ports. */

@@ -43,6 +43,21 @@ class OpenersTest extends AtAGateway {
     talk.isShut();
   }
 
+  @ParameterizedTest(name = "protocol {0}")
+  @ValueSource(ints = {UDP, ESP})
+  void aServerThatHasForgottenAnswersThroughAGatewayThatHasHadOnlyItsAnswers(int protocol) {
+    Vm vm = floating(ALL_IN, ALL_OUT);
+    vm.port().allow(ALL_IN);
+    Talk talk = Talk.fromOutside(protocol, outside, vm);
+    talk.isOpen();
+    forget("hv-1");
+    assertThat(talk.answers().arrives(1)).isTrue();
+    forget("hv-0");
+    assertThat(talk.answers().arrives(1)).isTrue();
+    vm.port().allow();
+    talk.isShut();
+  }
+
   @Test
   void aFlowFromOutsideThatIsFirstAnsweredInFragmentsEndsWithItsRule() {
     Vm vm = floating(ALL_IN, ALL_OUT);
