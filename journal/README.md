@@ -174,6 +174,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [connections](connections.md) | The other end's switch vouches for a forgotten connection; fragments, odd packets and a port's share of a hypervisor |
 | [associations](associations.md) | The agent remembers the flows whose ports the user-space tracker does not read |
 | [base-rules](base-rules.md) | A switch holds a feature's base rules only while it uses the feature |
+| [hand-over](hand-over.md) | Agents copy a migrating guest's tracked connections by netlink, and why the guesses stay |
 | [cached-flows](cached-flows.md) | No cached flows for each outside address or source port; fewer look-ups; the race with traffic; a floating IP with no tracker |
 
 ## Guests' features

@@ -10,7 +10,9 @@ Status: open
 Open vSwitch cannot import a tracked connection: in 3.1 and 3.7, `include/openvswitch/ofp-msgs.h` has only two messages that flush, and `lib/dpif-provider.h` can dump,
 flush and limit a datapath's connections, but not add one. A reply in fragments proves nothing either; see [connections](../connections.md).
 
-**Fix.** None is known that lets nothing forbidden through. It was tried to believe an unproven reply, if the receiver's egress rules allow the connection. The test then passed, and
+**Narrowed.** Linux does take entries, by netlink. So on the kernel datapath a live migration [no longer forgets](../hand-over.md).
+
+**Fix.** For the rest, none is known that lets nothing forbidden through. It was tried to believe an unproven reply, if the receiver's egress rules allow the connection. The test then passed, and
 a guest with no egress rule reached port 22 of one with no ingress rule, by sending from port 53.
 
 For TCP, the [nudge that follows a failover](failover-forgets-source-nat.md) would mend the first migration before the second comes. It was not built: the peer's agent would have to read where every port of its tenants is, at each change of one.

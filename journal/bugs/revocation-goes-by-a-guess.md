@@ -16,7 +16,11 @@ No packet passes that today's rules forbid: the server may open that very flow. 
 **Cause.** The switches hold exactly what they would if the server had opened a new flow, which its groups allow. Only the guests know better, and Open vSwitch
 [cannot import a tracked connection](connection-stalls-when-both-ends-forget.md).
 
-**Fix.** None is known for the first case that costs no allowed packet, short of handing connections from switch to switch: whatever stops this flow stops that new one. [It is not proven that none exists](#a-second-reading).
+**Narrowed.** On the kernel datapath, agents now [hand a guest's connections over](../hand-over.md) in a live migration, which ends both cases there. `HandOverTest.aFlowEndsWithItsRuleThoughItsServerSpeaksFirst`
+and `anUnansweredFlowEndsWithItsRule` fail without that. What is left is a tracker that is lost, with nobody to hand anything over: a gateway's failover, a restart in user space, and a kernel's table that is flushed.
+So is a migration in user space, one by a bare change of `switch`, and one that ends before both agents have done their work.
+
+**Fix.** For those, none is known for the first case that costs no allowed packet, short of handing connections from switch to switch: whatever stops this flow stops that new one. [It is not proven that none exists](#a-second-reading).
 
 For the second, one was built and run: an end that has only sent refused the other's claim to open the flow. It cut a guest that opens a flow to one whose packet it has refused, as two peers behind filters do,
 and a flow from outside that was first answered after a migration. Nor did it end the revoked flow.
@@ -56,7 +60,7 @@ But that does not prove that no fix exists:
 
 | What the arguments leave out | What it could close | Why it was not built |
 | --- | --- | --- |
-| Linux can create tracked connections by netlink, though Open vSwitch cannot | Migrations on the kernel datapath, whose old switch still knows | Agents would have to hand entries to each other. There was no time |
+| Linux can create tracked connections by netlink, though Open vSwitch cannot | Migrations on the kernel datapath, whose old switch still knows | It has been, since |
 | A hypervisor can know that it has just restarted, or got a port or a tenant. It could contest unknown datagrams only then, for the tracker's timeout | The first case, if the rule goes after the server has spoken | It needs the rule that failed below, and a timer for each port. New flows of those minutes would need the rules of their reverse |
 | The receiver's switch could report a refusal, in place of a receipt. If the report were lost, a flow would be cut and not let through | The second case, with no datagram held back | Each refused datagram would cost a packet through the tunnel. There was no time |
 | A first fragment says that it could be a reply, and an end that has only sent contests nothing for that | The server that speaks only in fragments, which neither argument covers | The server's own entry does not say that both parts were allowed, so by reading the client's packets would still pass |

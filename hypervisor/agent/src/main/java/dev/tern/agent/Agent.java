@@ -3,6 +3,7 @@ package dev.tern.agent;
 import dev.tern.agent.answer.FailoverNudges;
 import dev.tern.agent.answer.Responder;
 import dev.tern.agent.count.Counters;
+import dev.tern.agent.handover.HandOver;
 import dev.tern.agent.map.Binder;
 import dev.tern.agent.misses.MissQueues;
 import dev.tern.agent.ovs.Complaints;
@@ -19,6 +20,7 @@ import dev.tern.agent.upkeep.Zones;
 import dev.tern.node.LogQueue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,8 +51,10 @@ public final class Agent {
     var complaints = new Complaints();
     var database = new Database(ovs, complaints);
     var uplinks = new Uplinks(new RestartNotes(ovs.ownFile("uplinks")));
+    var fixedRules = new HashSet<>(TunnelProbe.RULES);
+    fixedRules.add(HandOver.RULE);
     var binder =
-        new Binder(ovs, database, complaints, TunnelProbe.RULES, uplinks::muted, supervisor::alive);
+        new Binder(ovs, database, complaints, fixedRules, uplinks::muted, supervisor::alive);
     var zones = new Zones(ovs);
     var upkeep = new Upkeep(ovs, database, zones, uplinks, complaints);
     start("database", database);
@@ -64,6 +68,7 @@ public final class Agent {
             ovs, uplinks::needed, binder::knowsGuests, database::onKernel, database::keys));
 
     start("nudges", new FailoverNudges(ovs, database));
+    start("hand-over", new HandOver(ovs, database::onKernel, complaints));
     start("misses", new MissQueues(ovs, database::onKernel, complaints));
     start("services", new ServiceKeeper(ovs, database, complaints));
     start("counters", new Counters(ovs, database, complaints));

@@ -1,5 +1,6 @@
 package dev.tern.agent.misses;
 
+import dev.tern.agent.ovs.Linux;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

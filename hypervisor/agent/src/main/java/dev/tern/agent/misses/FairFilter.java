@@ -11,6 +11,8 @@ import static dev.tern.agent.misses.Bpf.U32;
 import static dev.tern.agent.misses.Bpf.U64;
 import static dev.tern.agent.misses.Bpf.UNEQUAL;
 
+import dev.tern.agent.ovs.Linux;
+
 /**
  * The socket filter of one queue. A sender may take as much as the room that is left, so however
  * many flood, some room remains for the next. Its destinations share that allowance in the same

@@ -3,7 +3,8 @@ package dev.tern.agent.misses;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.tern.agent.misses.Linux.Descriptor;
+import dev.tern.agent.ovs.Linux;
+import dev.tern.agent.ovs.Linux.Descriptor;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

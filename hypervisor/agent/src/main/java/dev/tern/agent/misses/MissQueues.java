@@ -1,7 +1,8 @@
 package dev.tern.agent.misses;
 
-import dev.tern.agent.misses.Linux.Descriptor;
 import dev.tern.agent.ovs.Complaints;
+import dev.tern.agent.ovs.Linux;
+import dev.tern.agent.ovs.Linux.Descriptor;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.LocalSwitch.OpenFile;
 import dev.tern.node.Pause;

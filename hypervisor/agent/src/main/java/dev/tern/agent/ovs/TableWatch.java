@@ -2,6 +2,7 @@ package dev.tern.agent.ovs;
 
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowEvent;
+import dev.tern.openflow.Match;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +14,7 @@ import java.util.function.ObjLongConsumer;
 public final class TableWatch {
   private final ByteBuf link;
   private final int table;
+  private final Match match;
   private final ObjLongConsumer<List<EncodedRule>> listener;
   private final RoundCache<EncodedRule, EncodedRule> respelled =
       new RoundCache<>(EncodedRule::respelled);
@@ -26,10 +28,17 @@ public final class TableWatch {
 
   /** The listener gets the rules and the time. Requests have the table's number as their xid. */
   public TableWatch(ByteBuf link, int table, ObjLongConsumer<List<EncodedRule>> listener) {
+    this(link, table, Match.ANY, listener);
+  }
+
+  /** The same for the rules that match at least so much. */
+  public TableWatch(
+      ByteBuf link, int table, Match match, ObjLongConsumer<List<EncodedRule>> listener) {
     this.link = link;
+    this.match = match;
     this.table = table;
     this.listener = listener;
-    Messages.monitorTable(link, table, table);
+    Messages.monitorTable(link, table, table, match);
     read();
   }
 
@@ -83,6 +92,6 @@ public final class TableWatch {
   public void read() {
     outdated = false;
     asked++;
-    Messages.dumpFlows(link, table, table);
+    Messages.dumpFlows(link, table, table, 0, 0, match);
   }
 }

@@ -1,4 +1,4 @@
-package dev.tern.agent.misses;
+package dev.tern.agent.ovs;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -14,7 +14,8 @@ import java.util.Arrays;
 import java.util.Collections;
 
 /** System calls that Java lacks, with their numbers on x86-64 and on ARM64. */
-enum Linux {
+public enum Linux {
+  BIND(49, 200),
   BPF(321, 280),
   CLOSE(3, 57),
   GETSOCKOPT(55, 209),
@@ -22,7 +23,10 @@ enum Linux {
   MUNMAP(11, 215),
   PIDFD_GETFD(438, 438),
   PIDFD_OPEN(434, 434),
-  SETSOCKOPT(54, 208);
+  RECVFROM(45, 207),
+  SENDTO(44, 206),
+  SETSOCKOPT(54, 208),
+  SOCKET(41, 198);
 
   private static final int ARGUMENTS = 6;
 
@@ -37,7 +41,23 @@ enum Linux {
               Linker.Option.captureCallState("errno"))
           .asSpreader(long[].class, ARGUMENTS);
 
-  record Descriptor(long number) implements AutoCloseable {
+  /** The kernel's refusal. */
+  public static final class Refusal extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final int errno;
+
+    public Refusal(String what, int errno) {
+      super(what + " fails with errno " + errno);
+      this.errno = errno;
+    }
+
+    public int errno() {
+      return errno;
+    }
+  }
+
+  public record Descriptor(long number) implements AutoCloseable {
     @Override
     public void close() throws IOException {
       CLOSE.call(number);
@@ -52,11 +72,11 @@ enum Linux {
     this.onArm = onArm;
   }
 
-  Descriptor open(long... arguments) throws IOException {
+  public Descriptor open(long... arguments) throws IOException {
     return new Descriptor(call(arguments));
   }
 
-  long call(long... arguments) throws IOException {
+  public long call(long... arguments) throws IOException {
     long number =
         switch (System.getProperty("os.arch")) {
           case "amd64" -> onX86;
@@ -72,7 +92,7 @@ enum Linux {
         throw new IllegalStateException(e);
       }
       if (result == -1) {
-        throw new IOException(this + " fails with errno " + errno.get(JAVA_INT, 0));
+        throw new Refusal(name(), errno.get(JAVA_INT, 0));
       }
       return result;
     }
