@@ -143,6 +143,7 @@ final class Conversation {
             .toList();
     choice.observe();
     memory.follow(forth);
+    memory.handOver(world);
     memory.leaveBehind(world);
     if (established && !identities().equals(identities)) {
       verdicts.inherit();
@@ -174,6 +175,7 @@ final class Conversation {
 
   void forget(String switchName, Predicate<String> name, boolean surely) {
     memory.forget(switchName, name, surely);
+    memory.handOver(world);
   }
 
   /** The names of the ports and the switches on its way. */

@@ -134,6 +134,19 @@ final class Memory {
     }
   }
 
+  /** On the kernel, a live migration's destination may learn what its source knows. */
+  void handOver(World world) {
+    if (Rack.KERNEL) {
+      for (Station each : List.copyOf(touched)) {
+        world
+            .view(each.switchName())
+            .labelled(each.name())
+            .filter(port -> port.migrating() && port.switchName().equals(each.switchName()))
+            .ifPresent(port -> touched.add(Station.of(port, port.places().getLast())));
+      }
+    }
+  }
+
   /** A port that leaves a switch leaves its connections behind, and never meets them again. */
   void leaveBehind(World world) {
     touched.removeIf(
@@ -163,6 +176,7 @@ final class Memory {
     }
     ways.forEach(way -> touched.addAll(way.stations));
     touched.remove(Station.MACHINE);
+    ways.stream().findAny().ifPresent(way -> handOver(way.world));
     touchedUnknown |= ways.isEmpty();
   }
 
