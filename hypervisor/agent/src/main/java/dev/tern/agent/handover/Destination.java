@@ -28,13 +28,13 @@ final class Destination {
 
   private final Frame.Id id;
   private final UUID secret = UUID.randomUUID();
-  private final Connections tracker;
+  private final TrackedConnections tracker;
   private final Consumer<Frame> out;
   private long taken;
   private long askAt;
   private boolean warned;
 
-  Destination(Frame.Id id, Connections tracker, Consumer<Frame> out) {
+  Destination(Frame.Id id, TrackedConnections tracker, Consumer<Frame> out) {
     this.id = id;
     this.tracker = tracker;
     this.out = out;

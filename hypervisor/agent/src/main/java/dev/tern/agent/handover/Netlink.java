@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A socket to the kernel's tracker, for one thread. Open vSwitch has no way to add an entry. */
-final class Netlink implements Connections, AutoCloseable {
+final class Netlink implements TrackedConnections, AutoCloseable {
   private static final int AF_NETLINK = 16;
   private static final int RAW_AND_CLOSED_ON_EXEC = 3 | 0x8_0000;
   private static final int NETFILTER = 12;

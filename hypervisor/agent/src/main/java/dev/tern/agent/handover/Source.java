@@ -36,7 +36,7 @@ final class Source {
   private final Frame.Id id;
   private final UUID secret;
   private final int zone;
-  private final Connections tracker;
+  private final TrackedConnections tracker;
   private final Consumer<Frame> out;
 
   /** By key: the version that was queued, and below it the second at which that expires. */
@@ -49,7 +49,7 @@ final class Source {
   private long listAt;
   private boolean missedSome = true;
 
-  Source(Frame request, int zone, Connections tracker, Consumer<Frame> out) {
+  Source(Frame request, int zone, TrackedConnections tracker, Consumer<Frame> out) {
     this.id = request.id();
     this.secret = request.secret();
     this.serial = request.serial();

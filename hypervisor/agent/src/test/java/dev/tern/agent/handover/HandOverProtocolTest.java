@@ -22,7 +22,7 @@ class HandOverProtocolTest {
   private static final int OLD_ZONE = 7;
   private static final Frame.Id ID = new Frame.Id(42, 9);
 
-  private static final class Table implements Connections {
+  private static final class Table implements TrackedConnections {
     final Map<Long, TrackedConnection> entries = new HashMap<>();
     int additions;
 

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a hand-over needs of a tracker. */
-interface Connections {
+interface TrackedConnections {
   void forEach(int zone, Consumer<TrackedConnection> each) throws IOException;
 
   /** The entry as it is now, if it still is. */
