@@ -25,6 +25,9 @@ public final class Arrival {
   /** If any part of one of these comes, this need not and must not. */
   private final List<Arrival> rivals = new ArrayList<>();
 
+  /** The same bytes at the same interface, of a copy that has entered elsewhere. */
+  private final List<Arrival> twins = new ArrayList<>();
+
   private BooleanSupplier possible = () -> true;
   private BooleanSupplier excused = () -> false;
 
@@ -54,6 +57,8 @@ public final class Arrival {
                 (other, others) -> {
                   if (way.excludes(other) && !way.bounces()) {
                     own.forEach(each -> each.rivals.addAll(others));
+                  } else if (!way.entry.equals(other.entry)) {
+                    own.forEach(each -> others.stream().filter(each::isLike).forEach(each.twins::add));
                   }
                 }));
   }
@@ -67,6 +72,27 @@ public final class Arrival {
   /** The condition is asked only if this does not come. */
   void unless(BooleanSupplier condition) {
     excused = condition;
+  }
+
+  private boolean isLike(Arrival other) {
+    return plug.equals(other.plug) && what.equals(other.what);
+  }
+
+  /**
+   * Two gateways may each draw a member for their copy of a packet, and nothing tells whose copy has
+   * come. So what was counted here may have been the twin's.
+   */
+  private boolean givesWay() {
+    Optional<Arrival> free =
+        twins.stream().filter(each -> each.heard.isEmpty() && !each.excluded()).findAny();
+    free.ifPresent(
+        twin -> {
+          twin.heard.or(heard);
+          twin.total = total;
+          heard.clear();
+          total = -1;
+        });
+    return free.isPresent();
   }
 
   private boolean excluded() {
@@ -135,8 +161,8 @@ public final class Arrival {
   /** Counts the frame, if it is a part of this that has not come yet. */
   boolean takes(Frame frame) {
     Optional<Piece> piece = frame.plug().equals(plug) ? fit.apply(frame.bytes()) : Optional.empty();
-    if (excluded()
-        || piece.filter(each -> heard.get(each.from(), each.to()).isEmpty()).isEmpty()
+    if (piece.filter(each -> heard.get(each.from(), each.to()).isEmpty()).isEmpty()
+        || !rivals.stream().allMatch(each -> each.heard.isEmpty() || each.givesWay())
         || !possible.getAsBoolean()) {
       return false;
     }
