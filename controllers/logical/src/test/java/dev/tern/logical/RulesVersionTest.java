@@ -61,7 +61,7 @@ class RulesVersionTest {
     QUESTIONS("c5bcbe94c16c6b7f", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "40168e009a554330",
+        "6aa27ab5561cefc7",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,

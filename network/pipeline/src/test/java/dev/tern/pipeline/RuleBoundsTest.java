@@ -111,7 +111,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("375891f997fe7045");
+        .isEqualTo("e647ee6666074822");
   }
 
   /** Stored logs were accepted and refused by these figures. */

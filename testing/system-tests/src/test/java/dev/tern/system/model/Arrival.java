@@ -58,7 +58,8 @@ public final class Arrival {
                   if (way.excludes(other) && !way.bounces()) {
                     own.forEach(each -> each.rivals.addAll(others));
                   } else if (!way.entry.equals(other.entry)) {
-                    own.forEach(each -> others.stream().filter(each::isLike).forEach(each.twins::add));
+                    own.forEach(
+                        each -> others.stream().filter(each::isLike).forEach(each.twins::add));
                   }
                 }));
   }
@@ -79,8 +80,8 @@ public final class Arrival {
   }
 
   /**
-   * Two gateways may each draw a member for their copy of a packet, and nothing tells whose copy has
-   * come. So what was counted here may have been the twin's.
+   * Two gateways may each draw a member for their copy of a packet, and nothing tells whose copy
+   * has come. So what was counted here may have been the twin's.
    */
   private boolean givesWay() {
     Optional<Arrival> free =
