@@ -52,6 +52,8 @@ In the balancers' rules, before they were merged:
 Each of these was the model's fault, or the manual's silence.
 
 - **A gateway keeps a port.** In user space, a connection that is opened again after a reset gets the next port, also through a floating IP. The model lets such a SYN have any.
+- **The first way that fits a frame is its way.** Two gateways, of which one lags, each draw a member for their copy. The model credited a frame to the wrong one, and then forbade the other's.
+- **Between unfiltered ports everything passes.** A route's next hop takes a reply only if it has or lists the destination, filtered or not.
 - **A reset always passes.** A tracker believes only the exact sequence number, and one that picked the connection up in the middle does not have it. So a reset is required only where every switch saw it all.
 - **Both ends need one reading.** Between two outside addresses, two guests that each call the other get through, though neither lets anything in. Each tenant sees only an outside host that it has called, as it would across two gateways.
 - **Replies are for the port that asked.** Those for a host behind an appliance follow the route, also to a port that has replaced the appliance. That port's own egress rules must allow the connection.

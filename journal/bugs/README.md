@@ -288,6 +288,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [kept-answer-ends-inputs](kept-answer-ends-inputs.md): One tenant's long answer, kept for its key, ends the input controllers
 - [kept-answers-outgrow-a-small-heap](kept-answers-outgrow-a-small-heap.md): The room for kept answers did not shrink with the heap
 - [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
+- [unfiltered-syn-passes-as-a-reply](unfiltered-syn-passes-as-a-reply.md): An unfiltered client's second SYN passed a revoked rule as a reply
 - [kernel-translates-no-reply-that-came-first](kernel-translates-no-reply-that-came-first.md): On the kernel, a server that had forgotten lost its answers through a new gateway
 - [kernel-loses-errors-for-a-remote-cidr](kernel-loses-errors-for-a-remote-cidr.md): On the kernel datapath, an ICMP error did not reach a server that lets an outside client in by `remote_cidr`
 - [kernel-test-kills-a-process-of-the-host](kernel-test-kills-a-process-of-the-host.md): A test on the kernel datapath could end an unrelated process of the host

@@ -173,6 +173,12 @@ final class Connections {
     // The old connection's ACK leaves its numbers in the entry, so the SYN-ACK may not fit either.
     Match vouchedAck = Packets.TCP_ANSWER.and(VouchedRole.REPLY.made());
     return List.of(
+        // With no claim, it could pass as the reply to a flow that the receiver has only guessed.
+        Table.CONNECTION.rule(
+            5,
+            out.and(Packets.TCP_SYN).and(FILTERED.is(0)),
+            VouchedRole.OPENER.make(),
+            Table.PASSED.call()),
         byHeaders(out.and(Packets.TCP_SYN), 0, IP_DST, TCP_DST, VouchedRole.OPENER),
         byHeaders(out.and(Packets.TCP_RESET), 0, IP_DST, TCP_DST, VouchedRole.OPENER),
         byHeaders(in.and(Packets.TCP_SYN), 1, IP_SRC, TCP_DST, VouchedRole.OPENER),

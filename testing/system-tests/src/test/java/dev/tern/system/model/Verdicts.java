@@ -205,7 +205,7 @@ final class Verdicts {
     if (!way.translated()
         && !way.balanced()
         && way.stations.stream().allMatch(each -> each.kind() == Kind.UNFILTERED)) {
-      return Verdict.of(true, !inDoubt());
+      return Verdict.of(true, !inDoubt() && (!reply || hasOrListsItsDestination(way)));
     }
     if (!reply
         && way.receiver.isPresent()
@@ -259,6 +259,15 @@ final class Verdicts {
             && memory.mirrors(way)
             && carried(way, true)
             && !misleads(way));
+  }
+
+  /** A route's next hop takes a flow's replies only then. */
+  private static boolean hasOrListsItsDestination(Way back) {
+    String address = back.packet.to().address();
+    return back.receiver.stream()
+        .allMatch(
+            port ->
+                port.address(back.family()).equals(address) || port.lists(back.family(), address));
   }
 
   /** A member's answer leaves by today's listener, which its client may never have called. */

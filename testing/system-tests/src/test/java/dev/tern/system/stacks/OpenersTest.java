@@ -184,6 +184,23 @@ class OpenersTest extends AtAGateway {
   }
 
   @Test
+  void anUnfilteredClientsSecondSynIsNoReplyToWhatItsServerSentAfterForgetting() {
+    int syn = 2;
+    int ack = 16;
+    Vm client = silent("client", "10.0.1.2", "hv-0");
+    client.port().patch("'filtered':false");
+    Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
+    Talk talk = Talk.between(TCP, client, 9, server);
+    assertThat(talk.asks().segmentPasses(syn, 100, 0)).isTrue();
+    assertThat(talk.answers().segmentPasses(syn | ack, 500, 101)).isTrue();
+    assertThat(talk.asks().segmentPasses(ack, 101, 501)).isTrue();
+    forget("hv-2");
+    server.port().allow(ALL_OUT);
+    assertThat(talk.answers().segmentPasses(ack, 501, 101)).isFalse();
+    assertThat(talk.asks().segmentPasses(syn, 1_000_000_000, 0)).isFalse();
+  }
+
+  @Test
   void anUnfilteredClientRefusesFragmentsOfAServerThatHasForgottenAndLostItsRule() {
     Vm client = silent("client", "10.0.1.2", "hv-0");
     client.port().patch("'filtered':false");
