@@ -49,7 +49,7 @@ class RulesVersionTest {
 
     ROUTING("3e91f4ec6607805a", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("d2a0d56dfad57698", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("918c0ff46742cc6f", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
     SHARED_ADDRESSES("934a6913ac6d51f3", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("18209904562f728c", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("18ac9b9f8e23cc26"),
+    CONNECTIONS("95af385642dcc0f9"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("19dd080069f08b87");
