@@ -63,13 +63,13 @@ The saved rate swings between 8,000 and 25,000 every two or three seconds. By th
 | before | 25; 15 | 3 | 5,685; 0 | 0.17 | not kept | 11 |
 | after, the machine's first run | 10; 20 | 10 | 138,983; 9,136 | 8.1 | 5.0 | 29 |
 | after | 10; 20 | 11 | 75,529; 18 | 0.68 | 1.7 | 12 |
-| after, beside eight busy loops | 0; 25 | 4 | 47,597 | 6.4 | 4.7 | 26 |
+| after, beside eight busy loops | 0; 25 | 4 | 47,597 | 6.4 | 4.7 | not while it lasted |
 
 **The warm row's misses are the cold start's backlog.** Once that is gone, no run had a 429. Cold code saves 4,000 to 13,000 a second for the first five seconds, so up to 80,000 changes are owed by the tenth.
 The cluster then saves 23,000 to 30,000 a second, and needs up to 20 s more. The host is not the cause, but a machine's first run was the slowest both times.
 
 Two things feed that backlog, and neither was timed alone. The cold controllers give up to 22,000 refusals a second. And copies add a tenth to a quarter to the log's work: in one run, 95% of them were sent within a second, so because a controller had answered nothing for 150 ms.
-In a cold start's first four seconds, up to 1,090 refusals took over a second, nearly all under 1.6 s. One run had some of 4.2 s, sent in its first second.
+In a cold start's first four seconds, up to 1,090 refusals took over a second, and up to 1.5 s. In one run the slowest took 4.2 s, and was sent in the first second.
 
 ## What else failed
 
