@@ -36,7 +36,7 @@ These are twelve such floods of 11 s, with a log of 11,000 or 60,000 a second, a
 The failed row passed all 126 cases of the model, and then failed `OverloadTest` twice, with a p99 of 1.2 and 1.4 s. Its record showed whole batches refused together, at the age of their neighbours' 200s.
 The last row's cause: a turn lapsed after 250 ms, a newcomer took the room, and the change was deferred again until its 4.1 s were up. That fits the thousandth at 4.2 s in real runs, but no trace caught one.
 
-`OverloadTest` then ran twice, on 24 cores of a busy machine. In its four cases, refusals had a p99 of 0.73 to 0.84 s, and the slowest of 415,000 took 1.01 s.
+`OverloadTest` then ran three times, on 24 cores of a busy machine. In its six cases, refusals had a p99 of 0.73 to 0.84 s, and the slowest of 611,000 took 1.01 s.
 
 ## At full size
 
@@ -46,13 +46,17 @@ Each row is one run on a 32-core virtual machine, and the checker passed in all.
 
 `tern bench --scenario flood --targets logical:all --rate 1500` gives each logical controller one core and slows it. The fault `slow` alone still let 15,000 a second through with no 429.
 
-| `--peak`, for 12 s or the last for 20 | Waited | Sent; saved a second | Slowest accepted | 429s | Slowest 429 | Calm after |
+| `--peak`, for 12 s, or in every third row 20 | Waited | Sent; saved a second | Slowest accepted | 429s | Slowest 429 | Calm after |
 | --- | --- | --- | --- | --- | --- | --- |
 | 24,000 | 5 | 40,691; 14,704 | 2.0 | 296,952 | 0.78 | 2 |
 | 22,056 | 1 | 38,837; 14,710 | 2.1 | 263,932 | 0.81 | 1 |
 | 16,337 | 1 | 21,950; 15,217 | 2.0 | 86,708 | 0.78 | 0 |
+| 33,000, with `--logical 2` | 4 | 38,766; 12,335 | 2.0 | 300,491 | 0.90 | 3 |
+| 18,502, the same | 1 | 33,429; 12,021 | 1.9 | 239,079 | 0.80 | 1 |
+| 13,705, the same | 5 | 24,040; 10,901 | 2.7 | 233,255 | 0.77 | 1 |
 
-The last run had no 429 in its last 7 s, so that cluster's capacity is at least 16,300, and **a flood gets at most 90% of it.**
+What is sent includes retries. The generator makes no new change while a second's are unanswered.
+The third run had no 429 in its last 7 s, so that cluster's capacity is at least 16,300, and **a flood gets at most 90% of it.** With two logical controllers, 13,705 is above the capacity, which was not found.
 The saved rate swings between 8,000 and 25,000 every two or three seconds. By the traces, admission closes while a long step reports nothing, and the layer then has little to do. That is the price of going by the speed since the oldest work was saved.
 
 ### 20,000 a second
@@ -64,12 +68,14 @@ The saved rate swings between 8,000 and 25,000 every two or three seconds. By th
 | after, the machine's first run | 10; 20 | 10 | 138,983; 9,136 | 8.1 | 5.0 | 29 |
 | after | 10; 20 | 11 | 75,529; 18 | 0.68 | 1.7 | 12 |
 | after, beside eight busy loops | 0; 25 | 4 | 47,597 | 6.4 | 4.7 | not while it lasted |
+| `dc46f8e2`, the machine's first run | 0; 60 | 4 | 53,541 | 4.0 | 3.9 | 18 |
+| `dc46f8e2` | 10; 25 | 5 | 60,482; 9 | 0.80 | 1.5 | 13 |
 
 **The warm row's misses are the cold start's backlog.** Once that is gone, no run had a 429. Cold code saves 4,000 to 13,000 a second for the first five seconds, so up to 80,000 changes are owed by the tenth.
-The cluster then saves 23,000 to 30,000 a second, and needs up to 20 s more. The host is not the cause, but a machine's first run was the slowest both times.
+The cluster then saves 23,000 to 30,000 a second, and needs up to 20 s more. The hosts were fairly quiet, and a machine's first run caught up later than its others.
 
 Two things feed that backlog, and neither was timed alone. The cold controllers give up to 22,000 refusals a second. And copies add a tenth to a quarter to the log's work: in one run, 95% of them were sent within a second, so because a controller had answered nothing for 150 ms.
-In a cold start's first four seconds, up to 1,090 refusals took over a second, and up to 1.5 s. In one run the slowest took 4.2 s, and was sent in the first second.
+In a cold start's first four seconds, up to 1,090 refusals took over a second, and up to 1.5 s. In two runs the slowest took 4.1 and 4.2 s. Those were sent in the first second, and what they waited for was not traced.
 
 ## What else failed
 
@@ -83,6 +89,8 @@ In a cold start's first four seconds, up to 1,090 refusals took over a second, a
 - A cluster that catches up refuses changes that used to wait a second longer.
 
 ## What is left
+
+Admission that closes during a long step costs throughput, and its silence draws copies. Reacting only to a gap that is longer than the recent ones is untried, and must not reopen the door at the onset of a slowdown.
 
 A change that came while there was no overload may stay, and is refused at 4.1 s if the layers then stop. In 60 random floods that slowed to a third or less, that happened in two, both no heavier than the cluster is built for.
 A verdict cannot know of a later slowdown, and refusing such changes would cost 429s in covered faults.

@@ -32,6 +32,6 @@ and 594, 0 and 512 changes were not saved. No build without `LateReading` ran be
 In one pair of runs, a nearly cold cluster saved 429 changes a second of a flood with `LateReading`, and 586 without.
 
 **Then `LateReading` was deleted,** and retries keep their age at every controller. [The new admission](../admission-by-progress.md#at-full-size) has the runs.
-In [five more](../one-verdict.md#20000-a-second) the checker passed, and the three slowest took 3.4 to 5.0 s from the first sending. From the schedule they took 16 to 19 s, since cold code had left up to 80,000 changes owed. No admission saves those sooner.
+In [seven more](../one-verdict.md#20000-a-second) the checker passed, and the four slowest took 3.4 to 5.0 s from the first sending. From the schedule they took 14 to 19 s, since cold code had left up to 80,000 changes owed. No admission saves those sooner.
 
 **Test.** `PatienceTest.aControllerThatLongReadsLateTakesAllThatHasRoom` and `aRefusedChangeKeepsItsAgeAtEveryController`. What is left has no test but the benchmark, and none is expected to fail.

@@ -13,6 +13,7 @@ With real processes, a fresh cluster at 20,000 a second [broke the bound in thre
 
 **Partial fix.** [A heavy load](../admission-by-progress.md) may now put only 1.2 s below, by the speed since the oldest work was saved. In the model, 20,000 a second that slow to 1,000 take under 6 s, where they took 14.
 With real processes, `experiments/admission/exact-throttle.patch` holds either layer to a tenth of the time. [A cold chassis layer can still pass 10 s there](../admission-by-progress.md#what-is-left).
+After [one verdict](../one-verdict.md) that case passed in its one run, with the layer at 5 to 10% of the load. Nothing that is let in at the onset has changed, so that is no fix.
 
 **Why it stays open.** A flood that stands fills those 1.2 s, and no hardware installs saved work in time once it runs at a twentieth of its speed.
 
