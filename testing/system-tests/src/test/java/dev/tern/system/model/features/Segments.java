@@ -112,6 +112,9 @@ final class Segments implements Feature {
     OptionalInt vlan = Trunks.vlanOf(frame.plug());
     byte[] bytes = frame.bytes();
     String mac = HexFormat.ofDelimiter(":").formatHex(bytes, 6, 12);
+    if (vlan.isEmpty() && mac.equals(routersMac(world)) && asksForItsOwn(world, frame)) {
+      return Optional.of(List.of());
+    }
     if (vlan.isEmpty()
         || !speaks(world, frame.plug().switchName(), tenantOn(vlan.getAsInt()), mac)) {
       return Optional.empty();
@@ -139,6 +142,21 @@ final class Segments implements Feature {
         answer.filter(_ -> mac.equals(routersMac(world))).stream()
             .map(each -> new Frame(frame.plug(), each))
             .toList());
+  }
+
+  /** The router takes a port's new address for a machine's, if a sender's switch does. */
+  private static boolean asksForItsOwn(World world, Frame frame) {
+    Ipv6 six = world.feature(Ipv6.class);
+    byte[] bytes = frame.bytes();
+    return Ipv6.carries(bytes, Ipv6.ICMP)
+        && (six.payload(bytes)[0] & 0xff) == Solicitations.SOLICITATION
+        && world
+            .plugging()
+            .owner(frame.plug(), world.view(frame.plug().switchName()))
+            .filter(port -> holds(world, port))
+            .filter(
+                port -> port.address(six).equals(Ipv6.address(six.payload(bytes), Ip.ICMP_HEADER)))
+            .isPresent();
   }
 
   private static boolean speaks(World world, String switchName, String tenant, String mac) {
