@@ -77,11 +77,12 @@ The move from OVN still refuses guests on these networks, since its steps give o
 
 `ProviderNetworkTest` has real stacks, behind a second bridge that adds and checks the tags. `ProviderModelTest` plays the packet model with half of the guests on two VLANs that have the same addresses.
 It is a run of its own, so that the other's seeds keep their stories. It does not draw two tenants on one VLAN. It found that a trace asked for the physical router on a subnet that has Tern's.
-It also found that a guest's TCP connection to a machine died when an unrelated ingress rule was revoked. A gateway's vouched answer tells a port that its peer is the outside, and a machine's cannot, so the connection stayed a guess and was contested. Now the SYN itself settles that.
+It also found that a guest's TCP connection to a machine died when an unrelated ingress rule was revoked. A gateway's vouched answer tells a port that its peer is the outside, and a machine's cannot, so the connection stayed a guess and was contested. Now the SYN itself settles that. A router has a rule for the same, but the test through a router passes without it.
 A UDP flow that the groups allow in both directions is still contested, as between two switches that have both forgotten.
 
 ## What is left
 
+- `ProviderModelTest` has no complete run: seed 0 stops in round 121, at [an open bug](bugs/routed-call-waits-for-a-migration.md). Nothing here has run on the kernel's datapath, or with a real VLAN device.
 - Balancers and pairs with a MAC of their own are refused. A pair's MAC is lost where the source MAC holds the destination.
 - A machine's gratuitous ARP reaches no guest, and no MLD report leaves, which a snooping switch needs. Both need a flood.
 - A guest sees the gateway's MAC as the source of every machine's packet. One that answers to that MAC, and not by ARP, is not heard.
