@@ -44,4 +44,4 @@ Step 1's wait does not wait for the copy. A guest's memory takes longer to move 
 
 ## Tests
 
-`HandOverTest` runs on the kernel, and has the other end's switch forget. `HandOverProtocolTest` plays both agents, with lost and reordered frames, restarts and a forged frame.
+`HandOverTest` runs on the kernel, and has the other end's switch forget. `ProviderNetworkTest` has idle connections with a physical machine. `HandOverProtocolTest` plays both agents, with lost and reordered frames, restarts and a forged frame.

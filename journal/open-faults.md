@@ -105,7 +105,22 @@ The last rules are those of `619c8f3c` with a later one for VRRP. A slow run end
 
 With those rules, `PairHeirsTest` and `GatewayTest` passed on the kernel.
 
+### With the hand-over and the even draws
+
+| Datapath | Seed | Result |
+| --- | --- | --- |
+| kernel | 8302 | Round 0 passed twice on cores of its own, and the lost error for a large datagram did not come again, so it is still unexplained. **Failed** in round 3: [an untranslated reply](bugs/kernel-translates-no-reply-that-came-first.md), since fixed |
+| kernel | 8302 | **failed** in round 26: [a wrong verdict](packet-model.md#wrong-guesses). That conversation passes in user space with the model corrected. The seed has not been played to its end |
+| user space | 11301 | **failed** in round 29 on a wrong verdict, and then in round 43 on [a leak](bugs/unfiltered-syn-passes-as-a-reply.md). The earlier rules had both |
+| user space | 0, `PastLeaks`, 11301 | passed with those fixed: 11301 in 120 rounds |
+| user space | 11302 | **failed** in round 64, conversation 57242: between two tenants' IPv6 prefixes, a server's segment was lost after the gateway had moved and come back, and the switch of both guests had restarted. The cause is not known |
+
+On the kernel the model lets a migration's destination know what its source knew, but does not require it.
+
 ## The suite on the kernel datapath
+
+With the hand-over, `HandOverTest`, `LiveMigrationTest`, `IcmpTest`, `BalancerTest`, `CachedFlowsTest`, `GatewayTest` and `Ipv6Test` passed there. The whole suite has not run since.
+`ProviderNetworkTest.aLiveMigrationLosesNoPingAndKeepsConnectionsToMachines` **fails** there: it loses one or two pings, 20 ms apart, also with the hand-over taken out.
 
 With the rules of `320ad983` or `8d132e3c`, ten classes ran and none failed: `IcmpTest`, `CachedFlowsTest`, `GatewayTest`, `WayOutTest`, `Ipv6Test`, `BalancerTest`, `ConnectionsTest`, `PairHeirsTest`, `OddPacketTest` and `LiveMigrationTest`.
 `OpenersTest` was stopped near its end, with no failure. The others have not run there since.

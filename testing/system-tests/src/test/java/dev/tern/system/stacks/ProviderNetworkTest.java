@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -372,6 +373,29 @@ class ProviderNetworkTest {
       assertThat(connect(client.device(), "10.0.1.4", holder.device(), shared, 22)).isPresent();
       holder.run("ip address delete %s/32 dev eth0".formatted(shared));
     }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void serversSpeakFirstOnIdleConnectionsWithMachinesAfterALiveMigration() {
+    provide("flat", null);
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.2", in("tcp", 22), ALL_OUT).bind("hv-1"));
+    List<Connection> open =
+        List.of(
+            connect(vm.device(), "10.0.1.2", "flat", NEAR, 443).orElseThrow(),
+            connect("flat", NEAR, vm.device(), "10.0.1.2", 22).orElseThrow());
+    vm.port().allow(in("tcp", 22), Rules.out("tcp", 443));
+    vm.port().patch("'migrating_to':'hv-2'");
+    vm.prepare("hv-2");
+    vm.switchOver();
+    Site.await(
+        "the connections have come",
+        () -> {
+          String tracked = site.rack().appctl("hv-2", "dpctl/dump-conntrack");
+          return tracked.contains("dport=22)") && tracked.contains("dport=443)");
+        });
+    vm.port().bind("hv-2");
+    assertThat(open).allMatch(each -> each.backwards().carries(100));
   }
 
   @Test
