@@ -113,7 +113,7 @@ With those rules, `PairHeirsTest` and `GatewayTest` passed on the kernel.
 | kernel | 8302 | **failed** in round 26: [a wrong verdict](packet-model.md#wrong-guesses). That conversation passes in user space with the model corrected. The seed has not been played to its end |
 | user space | 11301 | **failed** in round 29 on a wrong verdict, and then in round 43 on [a leak](bugs/unfiltered-syn-passes-as-a-reply.md). The earlier rules had both |
 | user space | 0, `PastLeaks`, 11301 | passed with those fixed: 11301 in 120 rounds |
-| user space | 11302 | **failed** in round 64, conversation 57242: between two tenants' IPv6 prefixes, a server's segment was lost after the gateway had moved and come back, and the switch of both guests had restarted. The cause is not known |
+| user space | 11302 | **failed** in round 64, conversation 57242: between two tenants' IPv6 prefixes, a server's segment was lost after the gateway had moved and come back, and the switch of both guests had restarted. It fails alone too, also with the earlier rules for connections. The cause is not known |
 
 On the kernel the model lets a migration's destination know what its source knew, but does not require it.
 
