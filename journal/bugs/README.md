@@ -39,9 +39,11 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
 - [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): IPv4 packets of protocol 58 pass no gateway, and their fragments no group
 - [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
+- [put-back-table-without-a-leader](put-back-table-without-a-leader.md): With no leader for 5 s after a chassis controller's start, a table that was put back by hand can get an older group than it had held
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
+- [restarted-leader-forgets-that-it-resumed](restarted-leader-forgets-that-it-resumed.md): A leader that resumes from an image, takes changes, and is then restarted can undo a change that a member in reach has
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
@@ -289,6 +291,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [kept-answer-ends-inputs](kept-answer-ends-inputs.md): One tenant's long answer, kept for its key, ends the input controllers
 - [kept-answers-outgrow-a-small-heap](kept-answers-outgrow-a-small-heap.md): The room for kept answers did not shrink with the heap
 - [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
+- [tenants-router-spoofs-on-a-provider-network](tenants-router-spoofs-on-a-provider-network.md): A tenant could attach a router to a provider network, and send through it as anybody
 - [unfiltered-syn-passes-as-a-reply](unfiltered-syn-passes-as-a-reply.md): An unfiltered client's second SYN passed a revoked rule as a reply
 - [kernel-translates-no-reply-that-came-first](kernel-translates-no-reply-that-came-first.md): On the kernel, a server that had forgotten lost its answers through a new gateway
 - [kernel-loses-errors-for-a-remote-cidr](kernel-loses-errors-for-a-remote-cidr.md): On the kernel datapath, an ICMP error did not reach a server that lets an outside client in by `remote_cidr`

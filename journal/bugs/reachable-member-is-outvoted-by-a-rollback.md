@@ -26,18 +26,21 @@ A member's first hellos used to show an empty log, until its first tick. No mess
 
 The cost: a better log that cannot win delays an election by up to 10 s after its link was made.
 
-**The second fix** closed the three cases that this left.
+**The second fix** closed the three cases that this left, but for [one corner](restarted-leader-forgets-that-it-resumed.md).
 
 | Case | Now | Rejected |
 | --- | --- | --- |
-| The member with the change has rebooted, and cannot lead until a witness answers | Its answers to pings say so, and its 10 s begin only then. The wait costs little: it needs every lower controller to be away, when nothing could be installed | Letting it lead on the vote of a member that has not rebooted. That seems as safe, but breaks the plain rule for reboots. Fetching its entries needs a second way for entries to travel |
+| The member with the change has rebooted, and cannot lead until a witness answers | Its answers to pings say so, and its 10 s begin only once the others reach a witness. The wait costs little: they reach no lower controller, so nothing could be installed | Letting it lead on the vote of a member that has not rebooted. That seems as safe, but breaks the plain rule for reboots. Fetching its entries needs a second way for entries to travel |
 | The other two link and elect before its hello comes | A new link carries votes and entries only once each other voter has answered a ping or refused a dial that began after it, or for 500 ms has not (`VoterRollCall`). An election over old links still waits for nobody | Counting any frame as a sign of life. A resumed machine can find old ones in its buffers |
 | The machine resumes as leader | A hello gives the digest of its log's last entry. A leader that lacks an entry of its own term steps down, and stands no more while that peer is linked (`ForgottenEntries`) | Only stepping down. What it has appended since makes its log the longer, so it would win again. Taking the hello for a receipt: the entry may never have been committed, and the log would then be in doubt for good |
 
 The cost is up to two ticks for each new link, and 500 ms while another voter is silent.
 
 A member that hangs for 10 s, or is silent for 500 ms, counts as down, which is [the limit](rolled-back-machine-votes-away-change.md). So does the loss while the machine that went back runs 0.7.0.
-The author of this fix has not had the argument checked, and no test images a process's memory.
+No test images a process's memory.
+
+**A second reader found three faults** in the first form of this. The wait had no end if only the rebooted member reached no witness (`butNotForGoodIfOnlyTheOthersReachOne`).
+A resumed leader ignored a hello of a later term, and could commit with the third member before the answer deposed it; it now steps down at that hello, which no test forces. The third is the corner above.
 
 **Tests.** In `WitnessedTest`: `withNoWitnessTheMemberWithTheChangeIsEnough`, `theMemberWithTheChangeIsWaitedForUntilItHasHeardAWitness`, `overNewLinksASilentMemberIsGivenTimeToShowItsLog` and `aBetterLogThatCannotWinBlocksNoElectionForGood`.
 The last was the expected failure, with a rebooted member. It asked for both an election within a minute and the change, and now has a hung member and asks for the election. `ForkedLogTest.aResumedLeadersLongerLogDoesNotWinAgainstAMemberInReach`.

@@ -234,6 +234,9 @@ class ProviderNetworksTest {
                 driver.send(
                     acme, null, "put router acme/r", "patch subnet acme/lan {router: 'r'}")))
         .contains("only an operator");
+    String pooled = "patch subnet acme/lan {router: 'r', gateway_ip: '192.0.2.9'}";
+    assertThat(Driver.refused(driver.send(acme, null, "put router acme/r", pooled)))
+        .contains("only an operator");
     share();
     driver.accept("put port bolt/secret {subnet: 'lan'}");
     assertThat(

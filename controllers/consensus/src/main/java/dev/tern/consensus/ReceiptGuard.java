@@ -203,6 +203,11 @@ final class ReceiptGuard {
   }
 
   void linked(PeerLink link) {
+    long term = folder.promises().term();
+    if (node.isLeader() && peers.bestLogInReach().term() > term) {
+      // It may have resumed from an image, and must commit nothing with a third member first.
+      SyntheticMessages.spendVote(node, term + 1);
+    }
     forgotten.linked(link);
     judge();
     afterHearing(
@@ -246,7 +251,6 @@ final class ReceiptGuard {
   /** Call at each tick. */
   void review() {
     needsWitness &= node.getLeaderId() == null || node.isLeader();
-    peers.noteAwaitsWitness(needsWitness);
     if (!postponed.isEmpty() && !machine.awaitsCallers() && !needsWitness) {
       postponed.forEach(this::afterHearing);
       postponed.clear();
@@ -258,6 +262,7 @@ final class ReceiptGuard {
     int mapped = machine.lowerNodes().size();
     long answering = witnesses.answering();
     UNHEARD.set((double) Math.max(0, (mapped == 0 ? dialed.size() : mapped) - answering));
+    peers.noteWitnesses(needsWitness, answering > 0);
     answeredNanos = answering > 0 ? System.nanoTime() : answeredNanos;
     witnessed = System.nanoTime() - answeredNanos < UNWITNESSED_NANOS;
     judge();

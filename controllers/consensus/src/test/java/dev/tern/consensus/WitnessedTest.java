@@ -152,6 +152,22 @@ class WitnessedTest {
     assertThat(members.read("b")).contains("before", "saved");
   }
 
+  @Test
+  void butNotForGoodIfOnlyTheOthersReachOne() throws IOException {
+    rollBackWithMemory();
+    members.stopWitness("logical");
+    members.loseNote("a");
+    members.start("a");
+    var freed = members.holdWitnessLinks();
+    try {
+      members.startWitness("logical");
+      members.start("b", "c");
+      members.save("b", "after");
+    } finally {
+      freed.complete(null);
+    }
+  }
+
   /** A thread of it hangs, so it counts as down. */
   @Test
   void aBetterLogThatCannotWinBlocksNoElectionForGood() throws IOException {

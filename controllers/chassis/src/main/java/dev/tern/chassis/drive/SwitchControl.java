@@ -140,7 +140,8 @@ final class SwitchControl implements Session.Listener {
 
   /** The twin may have more luck with the question. */
   private boolean waitsForLeader() {
-    return (floor.open() && driver.leaderless) || historyCheck.overdue(driver.now);
+    return ((floor.open() || !driver.mayWrite) && driver.leaderless)
+        || historyCheck.overdue(driver.now);
   }
 
   /** Whether it holds just what it should, and nothing is going on. */

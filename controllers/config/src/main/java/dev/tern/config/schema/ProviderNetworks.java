@@ -89,12 +89,9 @@ final class ProviderNetworks {
     }
     OutsideAddress old = OutsideAddress.of(it.continued());
     boolean had = old != null && old.ip() == gateway && old.network() == outside.key();
-    if (!had && !it.byOperator() && (gateway == range.gatewayIp() || !range.serves(gateway))) {
-      throw Refusal.invalid(
-              "a router takes the gateway_ip on the physical segment; only an operator may give it "
-                  + Addresses.ip(gateway)
-                  + ", so choose one from the pool")
-          .in(SubnetSchema.GATEWAY_IP);
+    if (!had) {
+      // It forwards from the tenant's other subnets, whose addresses may be anybody's.
+      needOperator(it, "a router and its address", SubnetSchema.ROUTER);
     }
     return new Subnet.Provider(it.routerOnSegment(outside, range, gateway));
   }

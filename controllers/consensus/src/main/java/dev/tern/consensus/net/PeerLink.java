@@ -367,7 +367,7 @@ public final class PeerLink implements LinkHandler {
                   frame.readBoolean(),
                   frame.readBoolean(),
                   frame.isReadable() && frame.readBoolean()));
-          if (frame.isReadable() && frame.readBoolean()) {
+          if (frame.isReadable() && frame.readBoolean() && !peers.hearsWitness) {
             precedenceNanos = peers.loop.nanoTime();
           }
           peers.notes.heard(name, askedNanos, ByteBufUtil.getBytes(frame));

@@ -85,6 +85,7 @@ public final class Peers {
   LogEnd logAsVoter = LogEnd.EMPTY;
   LongUnaryOperator digests = _ -> 0;
   boolean awaitsWitness;
+  boolean hearsWitness;
   private long silentTicks;
   private long ticksWithoutMajority;
   private long waitingProcess;
@@ -252,9 +253,10 @@ public final class Peers {
     digests = digestAt;
   }
 
-  /** Tells the others that a reboot keeps this member from leading, so that they wait for it. */
-  public void noteAwaitsWitness(boolean awaits) {
+  /** Members that hear no witness wait for one whom a reboot keeps from leading until it has. */
+  public void noteWitnesses(boolean awaits, boolean hears) {
     awaitsWitness = awaits;
+    hearsWitness = hears;
   }
 
   /** All but this member and that peer. */
