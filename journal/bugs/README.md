@@ -10,6 +10,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [appliance-is-nudged-for-a-contested-call](appliance-is-nudged-for-a-contested-call.md): After a failover, an appliance that has got its caller's address is nudged about a contested connection
 - [atomic-fragment-is-lost-at-a-balancer](atomic-fragment-is-lost-at-a-balancer.md): On the user-space datapath, a whole IPv6 datagram with a fragment header is lost at a balancer
 - [call-through-a-migrating-appliance-is-contested](call-through-a-migrating-appliance-is-contested.md): A TCP connection that is opened through a migrating appliance needs the rules of both directions
+- [deferred-change-is-refused-late](deferred-change-is-refused-late.md): In an overload, a few refusals take up to 4.5 s
 - [routed-call-waits-for-a-migration](routed-call-waits-for-a-migration.md): A machine's call through a router waits for its guest's migration to end
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
 - [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can refuse some for over 10 s

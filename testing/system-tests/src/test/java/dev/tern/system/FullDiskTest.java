@@ -181,6 +181,20 @@ class FullDiskTest {
         });
   }
 
+  /** That it then catches up by itself, with every change, is checked after each test. */
+  @Test
+  void soDoesOneThatNeedsASnapshot() throws IOException {
+    Node full = cluster.select("leader").getFirst();
+    cluster.chaos().inflict(Fault.PAUSE, List.of(full));
+    Files.write(Path.of(full.data(), "reserve"), new byte[0]);
+    fill(full);
+    writeMuch();
+    cluster.chaos().mend(List.of(full));
+    awaitAdvice(full, "its disk is full");
+    writeMuch();
+    assertThat(ProcessHandle.of(full.pid())).as("its process").isPresent();
+  }
+
   @Test
   void withAllDisksFullOnlyReadsRevocationsAndInstallsGoOnAlsoAfterARestart() {
     TernClient client = cluster.client();

@@ -236,6 +236,7 @@ class QuickRefusalsTest extends AdmissionStory {
     List<Sent> refused = load.stream().filter(Sent::refused).toList();
     assertThat(refused.stream().filter(it -> it.endMs - it.startMs >= 1000).count())
         .isLessThanOrEqualTo(refused.size() / 500);
+    assertThat(refused).allMatch(it -> it.endMs - it.startMs < 4500);
     assertThat(refused).hasSizeGreaterThan(1000);
   }
 
