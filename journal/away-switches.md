@@ -39,7 +39,7 @@ The inquiry also begins after a third of a second without the twin, and not afte
 
 ## Two delays that only the region showed
 
-**Problem.** In [the region](region.md#the-cut), the slowest answers after four cuts took 5.2, 5.1, 2.8 and 4.6 s, though the election was over within a second. The profiles showed no thread of Tern's own work full.
+**Problem.** In [the region](region.md), the slowest answers after four cuts took 5.2, 5.1, 2.8 and 4.6 s, though the election was over within a second. The profiles showed no thread of Tern's own work full.
 For the last two cuts, a temporary patch logged five times a second what the open waits were filed under.
 
 **The inquiry met the crowd that it caused.** Each wait holds a connection, and a slow change is sent to every member. So each took 14,400 new TLS connections within a few seconds, on two threads.

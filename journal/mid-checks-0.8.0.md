@@ -100,7 +100,7 @@ Those that need an older release were given 0.7.0. Of the other 22, eight are [a
 
 A50's second for a 429 had been narrowed too, and was restored during the check.
 
-These promises have left the manual, and are now only in the journal:
+These promises had left the manual. They have since been put back, `forget`'s in the OpenAPI document:
 
 - S16, S20: the agent ends the bridge's connections when an authority is retired, and talks only to the local Open vSwitch.
 - H8, H17: an interface keeps its number and label, and the agent never lowers the kernel's table sizes.
@@ -111,5 +111,5 @@ These promises have left the manual, and are now only in the journal:
 - L20, M6: `drain` moves each switch's ports in one change, and `forget` leaves a present datapath alone.
 - Z7, Z10: the longest wait of a node that returns, and when the shards double.
 
-The manual no longer says that a new history's numbers come from the leader's clock (O12).
-It also contradicts itself once: by guests.md a pair's connection "never" passes to a later port, and by the known issues it does for one heir in 65,535 (G22).
+The manual no longer said that a new history's numbers come from the leader's clock (O12).
+It also contradicted itself once: by guests.md a pair's connection "never" passed to a later port, and by the known issues it does for one heir in 65,535 (G22). Both are mended.

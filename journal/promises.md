@@ -2,7 +2,7 @@
 
 Every promise of the required design and of the manual of 0.8.0. Ids are stable: add new ones at the end of a table.
 A dash means that no limit is attached, and "Known" marks a [known issue](../docs/known-issues.md). The source is a page of `docs/`, unless it says otherwise.
-Some fine points of a row have left the manual for the journal's pages of rare cases. [The check in mid-round](mid-checks-0.8.0.md) names those that were promises, and gives each row's verdict.
+The pages `api`, `resources` and `monitoring` leave fields and single routes to the OpenAPI document, and `cli` leaves options to `--help`. Some fine points of a row are on the journal's pages of rare cases. [The check in mid-round](mid-checks-0.8.0.md) gives each row's verdict.
 
 ## The design
 
