@@ -15,7 +15,7 @@ The controllers, the agent, the command line and the driver are as in `ae63ebc4`
 ## On earlier code
 
 These were not repeated after `dfecbb66`. Unless a row says otherwise, it ran on that code, beside other work that overloaded the machine.
-[The packet model's runs and the kernel's](open-faults.md#the-packet-models-runs) have failures too, and so has [the benchmark at the highest rate](../docs/performance.md#a-backlog-and-the-highest-rate).
+[The packet model's runs and the kernel's](open-faults.md#the-packet-models-runs) have failures too, and so has [the benchmark at the highest rate](figures-0.7.0.md#a-backlog-and-the-highest-rate).
 
 | Check | Result |
 | --- | --- |

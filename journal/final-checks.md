@@ -1,6 +1,6 @@
 # The last checks of 0.5.0
 
-The product's code last changed in `5065ba82`, which has had [the full CI](#the-full-ci) and [a timing](../docs/performance.md#what-050s-fixes-cost). The other runs are of `e6df9cde`, and were not repeated after the later fixes. Most shared the machine with others.
+The product's code last changed in `5065ba82`, which has had [the full CI](#the-full-ci) and [a timing](figures-0.7.0.md#what-050s-fixes-cost). The other runs are of `e6df9cde`, and were not repeated after the later fixes. Most shared the machine with others.
 The [manual's runs](manual-runs.md), the [bound's](bound.md) and the [kernel's](open-faults.md#never-tried) are of earlier commits.
 
 | Check | Result |

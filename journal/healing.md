@@ -67,7 +67,7 @@ One run each of `tern bench --zones 3 --logical 6 --chassis 9`. The checker pass
 | `one-by-one`, 5 s apart | 120 | 1.6 s |
 | `nodes`, which got through one chassis node's add and one drain | 4,000 | p99 190 ms, against 83 ms in calm. The host withheld about three of the 32 cores |
 
-[The manual](../docs/performance.md#healing) has the figures at 4,000 switches.
+[Another entry](figures-0.7.0.md#healing) has the figures at 4,000 switches.
 
 ## What is left
 

@@ -8,7 +8,7 @@ The switch is Debian's Open vSwitch 3.1 in user space, with dummy ports and two 
 
 ## The limits of each layer
 
-A rule is 136 bytes in a bundle, and its deletion 88. The last column is from [the scenario `giant`](../docs/performance.md#a-giant-tenant), with three nodes a layer, and includes the other tenants.
+A rule is 136 bytes in a bundle, and its deletion 88. The last column is from [the scenario `giant`](figures-0.7.0.md#a-giant-tenant), with three nodes a layer, and includes the other tenants.
 
 | Layer | Grows with | On paper, for 100,000 ports | Measured, for each node |
 | --- | --- | --- | --- |

@@ -65,7 +65,7 @@ A first run at full size was given up: at a load average of 188 it saved a tenth
 
 ## At full size
 
-On a machine of its own, the leader's zone was killed, paused and cut off three times each, with seeds 8100 to 8108: see [performance](../docs/performance.md#a-lost-zone).
+On a machine of its own, the leader's zone was killed, paused and cut off three times each, with seeds 8100 to 8108: see [the figures](figures-0.7.0.md#a-lost-zone).
 The p99 of those runs was 212 to 323 ms, and the p50 7 to 15 ms. Where the slowest change's 0.6 s goes was not measured.
 
 `--scenario pair --hold 12s` at that size broke the bound, as it must until a lost shard is replaced: 16.6 s, and 282,485 429s. No chassis controller reloaded.

@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** [the benchmark at the highest rate](../../docs/performance.md#a-backlog-and-the-highest-rate).
+**Found by** [the benchmark at the highest rate](../figures-0.7.0.md#a-backlog-and-the-highest-rate).
 
 **How it showed.** `./tern bench --rate 20000 --duration 60s` took 12 and 18 s from a first sending, in two runs of 0.6.0.
 On four cores, `--scale 0.05 --rate 1500` had 789 late changes. Each had been refused, and all were installed within 10 s of the sending that was accepted. That is what [the guarantee](../../docs/guarantees.md#time) asks above the capacity.
@@ -25,7 +25,7 @@ The last column includes waits at the client, which sends a change only after th
 
 **Why it stays open.** That run saved 14,600 changes in its first 20 s, and 15,000 were due in the first 10. No order serves them all in time.
 
-**At full size,** at `715859fd`, the checker found no change over 10 s from its first sending in [three runs](../../docs/performance.md#a-backlog-and-the-highest-rate). The benchmark failed all three: the slowest took 63, 15 and 59 s from its schedule,
+**At full size,** at `715859fd`, the checker found no change over 10 s from its first sending in [three runs](../figures-0.7.0.md#a-backlog-and-the-highest-rate). The benchmark failed all three: the slowest took 63, 15 and 59 s from its schedule,
 and 594, 0 and 512 changes were not saved. No build without `LateReading` ran beside them.
 
 **Cost.** In the first 10 s of an operator's flood whose clients retry with keys, lighter payers are sure of only half of the room.

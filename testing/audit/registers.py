@@ -1,4 +1,4 @@
-"""The audit's tenants, and the rules that docs/pipeline.md says they become.
+"""The audit's tenants, and the rules that network/pipeline/README.md says they become.
 
 A register is a few tenants that are always rewritten together, by one change. Every address in
 that change spells the change's number, so any resource or rule tells which change it came from:

@@ -2,7 +2,7 @@
 
 A plan is one run of one system. Copy its folder to every host, run the step 'host' on all of them at
 once by any means, and gather their results for the report. 'local' does that on this machine alone.
-docs/ovn.md explains what is measured.
+README.md, beside this file, explains what is measured.
 """
 import argparse
 import os
