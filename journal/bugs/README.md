@@ -319,6 +319,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
 - [leader-with-hung-disk-goes-on-leading](leader-with-hung-disk-goes-on-leading.md): A leader whose disk hangs goes on leading a quiet cluster
 - [leaver-blocks-elections](leaver-blocks-elections.md): One crash in the removal of a member can end elections for good
+- [left-over-fragments-join-a-shared-address](left-over-fragments-join-a-shared-address.md): In user space, any tenant's fragments could reach a port that shares an address
 - [level-waits-for-replacement](level-waits-for-replacement.md): After an input controller was replaced in mid-upgrade, the feature level never rose
 - [limit-of-rules-leaves-out-a-switchs-own](limit-of-rules-leaves-out-a-switchs-own.md): The limit of a tenant's rules on a switch left out that switch's own, and another limit stopped migrations
 - [limit-removed-by-tc-stays-off](limit-removed-by-tc-stays-off.md): A limit that is removed with tc stays off

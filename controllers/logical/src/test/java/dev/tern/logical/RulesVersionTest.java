@@ -37,7 +37,7 @@ class RulesVersionTest {
     METADATA_AND_NAMES("6ef14b17f8abc7b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "61b107828611efa9",
+        "980a889190467095",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -51,7 +51,7 @@ class RulesVersionTest {
 
     DELIVERY_AND_MIGRATION("918c0ff46742cc6f", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
-    SHARED_ADDRESSES("934a6913ac6d51f3", EnumSet.range(Table.SHARER, Table.HOLDER)),
+    SHARED_ADDRESSES("df008656643ab4f9", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
         "5ee073f64a981be9", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("18209904562f728c", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("95af385642dcc0f9"),
+    CONNECTIONS("309882b4585264e"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("19dd080069f08b87");

@@ -6,6 +6,7 @@ import dev.tern.model.AddressPair;
 import dev.tern.model.Cidr;
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -14,6 +15,7 @@ import dev.tern.pipeline.core.Asking;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
 import dev.tern.universal.Question;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
@@ -50,7 +52,7 @@ final class SharedAddresses {
       long prefix = (SLOT_PREFIX >>> Integer.SIZE | slot) & 0xff;
       copies.add(new Action.Clone(List.of(Action.set(SLOT_BYTE, prefix), Table.LOCATE.call())));
     }
-    Action[] pass = {Register.MAC.copyTo(ETH_DST), Table.LOCATE.call()};
+    Action[] pass = {Register.TURNED.set(1), Register.MAC.copyTo(ETH_DST), Table.LOCATE.call()};
     Action[] probe = {Table.ASK.call(), Table.DELIVER.call()};
     return List.of(
         // A frame for another IP than the MAC's has the shared address as its next hop.
@@ -88,7 +90,12 @@ final class SharedAddresses {
             Register.DIFFERENT.set(0),
             Table.COMPARE.call(),
             Table.COPY.call()),
-        Table.COPY.rule(Register.DIFFERENT.is(1), pass));
+        Table.COPY.rule(Register.DIFFERENT.is(1), pass),
+        // A visit may bring any tenant's fragments along, which must not join the later copies.
+        Table.FILTER.rule(
+            1,
+            Packets.IP.with(Fragment.NO).and(Register.TURNED.is(1)),
+            new Action.Clone(List.of(Tracking.TRACK))));
   }
 
   /** The port's pairs that are such addresses. */
@@ -129,7 +136,8 @@ final class SharedAddresses {
     for (AddressPair pair : shared) {
       Action address = Action.set(ETH_DST, mac(pair));
       rules.add(Table.ARP.rule(1, own.and(announcement(pair)), tellSharers(port, pair)));
-      advertise.add(new Action.Clone(List.of(address, Table.FILTER.call())));
+      advertise.add(
+          new Action.Clone(List.of(address, Register.TURNED.set(1), Table.FILTER.call())));
     }
     if (!advertise.isEmpty()) {
       rules.add(new Rule(Table.FORWARD.id(), 4, own.and(VRRP).with(ETH_DST, VRRP_MAC), advertise));

@@ -111,7 +111,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("e647ee6666074822");
+        .isEqualTo("d06ac812d91faea9");
   }
 
   /** Stored logs were accepted and refused by these figures. */

@@ -95,7 +95,9 @@ public enum Register {
       "What the connection is marked with: the port's key, or a hash of that and a balancer's listener"),
   REVERSED(MatchField.REG2.slice(31, 1), "The first packet that the tracker saw was a reply"),
   CLAIM(Association.CLAIM, "What the sender's switch says of the packet"),
-  TURNED(MatchField.REG9.slice(2, 1), "The packet may go back into the tunnel"),
+  TURNED(
+      MatchField.REG9.slice(2, 1),
+      "The packet is one of several copies, and may go back into the tunnel"),
   HUSHED(Question.HUSHED, "One of the agent's tables has flagged it"),
   QUESTION(Question.CODE, "Why it goes to the agent"),
   TOO_LARGE(MatchField.REG9.slice(12, 1), "It exceeds the MTU"),

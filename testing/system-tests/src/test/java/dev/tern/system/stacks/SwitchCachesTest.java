@@ -275,6 +275,26 @@ class SwitchCachesTest {
     assertThat(server.overheard()).containsExactly(HexFormat.of().formatHex(syn));
   }
 
+  /** The first sharer's visit brings them along, and the copy for the second is made after it. */
+  @Test
+  void fragmentsThatAreLeftOverDoNotFollowAnotherTenantsCopiesForASharedAddress() {
+    site.tenant("red");
+    String pair = "'allowed_address_pairs':[{'ip':'10.0.1.100'}]";
+    Vm sender = site.vm("red", "sender", "10.0.1.4", "hv-0", ALL_OUT);
+    site.vm("red", "near", "10.0.1.5", "hv-0", ALL_IN).port().patch(pair);
+    Vm far = site.vm("red", "far", "10.0.1.6", "hv-1");
+    far.port().patch(pair + ",'filtered':false");
+    client.port().allow();
+    var shared = new Datagram.End("0e:74:0a:00:01:64", "10.0.1.100", 53);
+    var refused = new Datagram(Kind.UDP, client.port().end(9), server.port().end(53), Datagram.TTL);
+    far.overheard();
+
+    client.inject(Frames.fragments(refused, 160, 400));
+    sender.inject(new Datagram(Kind.UDP, sender.port().end(9), shared, Datagram.TTL).bytes());
+
+    assertThat(far.overheard()).filteredOn(Frames::isIp).hasSize(1);
+  }
+
   /** Its new sequence numbers are outside the window that the tracker remembers. */
   @Test
   void aCrashedClientsSynFromTheSamePortIsJudgedLikeAnyOther() {
