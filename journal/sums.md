@@ -70,6 +70,14 @@ These took turns on another fresh machine, with seeds 1 to 3, at `cf4cdbac`. Tha
 
 In the run that failed, the last chassis node loaded only after 7.3 s, beside the first changes. Its late changes were not kept.
 
+The small backlog's turn came at `1d9bc209`, **on a crowded host:** the machine waited 550 s or more in each run, and everything took about twice as long as above. So only the ratios say something.
+
+| `--hold 1s --duration 15s --warm-up 3s` | 0.7.0 | Now | Of the medians |
+| --- | --- | --- | --- |
+| The first install, s | 15.1, 15.5, 13.0 | 10.0, 10.0, 9.5 | 0.66 |
+| The last, s | 29.3, 29.0, 26.0 | 13.7, 16.2, 16.1 | 0.56 |
+| Changes that the checker found late | 14,297, 12,655, 11,160 | **798, 3,794, 3,323** | |
+
 ### The giant
 
 `--scenario giant --giant-steps kill --targets chassis:all --hold 1s` has 100,000 ports and 201 million rules on 1,000 switches. Each row is one run, and the checker passed. Times include the second of the outage.
@@ -79,7 +87,9 @@ In the run that failed, the last chassis node loaded only after 7.3 s, beside th
 | Sums, with the checker's bound lifted | 20 | 7.7; 13.0 | 5.1 |
 | and `ListedRules` | 40 to 50 | 7.2; 9.7 | 4.5 |
 
-The nodes have loaded after 3 s, and the reading takes 5 more on eight or nine cores. It moves about 30 GB, so 3 s in all is out of reach while every rule must be listed.
+On the crowded host one more run **failed,** with 9.4; 17.5 s and 314 late changes, and another had no result after two minutes.
+
+On the quiet one the nodes have loaded after 3 s, and the reading takes 5 more on eight or nine cores. It moves about 30 GB, so 3 s in all is out of reach while every rule must be listed.
 
 ## What else was tried
 
