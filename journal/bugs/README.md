@@ -268,6 +268,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [half-made-feeder-stays](half-made-feeder-stays.md): A feeder that an agent left half made stays for ever if the agent's files are lost
 - [healed-partition-darkens-shared-address](healed-partition-darkens-shared-address.md): A shared address went dark when its backup's partition healed
 - [heir-at-same-address-blocks-node-add](heir-at-same-address-blocks-node-add.md): An input controller at a removed one's address blocks every new node
+- [heir-drops-what-its-switches-missed](heir-drops-what-its-switches-missed.md): An heir that had loaded quickly read tables before it wrote them
 - [heir-never-follows-new-map](heir-never-follows-new-map.md): An heir keeps the map of a leader that it no longer hears
 - [heirs-fragmented-replies-never-arrive](heirs-fragmented-replies-never-arrive.md): Fragmented replies never arrived after a server's address passed to a new port
 - [hint-names-external-network](hint-names-external-network.md): A refusal told a tenant the name of an external network

@@ -30,6 +30,9 @@ final class Feeds implements FeedIntake.Owner {
     /** The switches are served from a store that owes nothing to any earlier one. */
     void loaded(Fleets fleets);
 
+    /** Another feed serves the same fleets. What it missed is kept only until the next group. */
+    void swapped();
+
     /** The fleets have been closed. */
     void unloaded();
 
@@ -225,6 +228,7 @@ final class Feeds implements FeedIntake.Owner {
     } else {
       fleets.replaceStore(intake.store());
       intake.serve(fleets);
+      listener.swapped();
     }
     LOG.info("shards {} are loaded at group {}", intake.shards, intake.position().group());
   }
