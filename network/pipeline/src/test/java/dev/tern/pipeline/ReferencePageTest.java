@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class ReferencePageTest {
   @Test
   void listsEveryTableAndRegisterAsDeclared() throws IOException {
-    String page = Files.readString(Path.of(System.getProperty("tern.root"), "network/pipeline/README.md"));
+    String page =
+        Files.readString(Path.of(System.getProperty("tern.root"), "network/pipeline/README.md"));
     for (Table table : Table.values()) {
       assertThat(page).contains("| %d | `%s` | %s |".formatted(table.id(), table, table.purpose()));
     }
