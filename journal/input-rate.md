@@ -144,12 +144,33 @@ The whole cluster, with 4,000 switches on one idle 32-core machine: `./tern benc
 | --- | --- | --- | --- | --- |
 | 0.7.0 | 6,000 | 21; 65 | 4.9, 1.6, 7.7; 7.7 | 16 |
 | | 7,000 | 18; 46 | 4.9, 1.5, 8.4; 8.4 | 2 |
+| | 7,500 | 18; 49 | 4.9, 1.5, 8.5; 8.7 | 3 |
 | | 8,000 | 92; 252 | 5.3, 1.7, 6.2; 5.7 | **95** |
+| | 8,500 | 51; 144 | 5.0, 1.7, 7.1; 6.9 | 36 |
 | `8e6c6517` | 9,000 | 22; 60 | 4.5, 1.2, 8.3; 9.0 | 10 |
 | | 10,500 | 27; 70 | 4.8, 1.3, 8.3; 8.9 | 4 |
 | | 12,000 | 45; 113 | 5.0, 1.4, 7.5; 8.0 | 19 |
+| `c7385a2f` | 12,750 | 36; 87 | 5.1, 1.4, 8.0; 8.6 | 6 |
+| | 15,000 | 44; 90 | 5.5, 1.4, 8.0; 8.6 | 2 |
 
-The highest rates under 100 ms are 7,000 and 10,500. But 0.7.0's run at 8,000 timed the host, so **that does not show 1.5 times.** The chassis layer and the switches set this rate, and not the input layer.
+`c7385a2f` and 0.7.0's 7,500 and 8,500 ran on a second machine, and their waits include a calm run each. There the highest rates under 100 ms are **15,000 and 7,500.**
+Neither is a limit: no higher rate than 15,000 was tried, and both of 0.7.0's failures came on a busier host. The ratio is at least 1.5 unless 0.7.0 holds 10,000 on a quiet one, which was not run.
+The chassis layer and the switches take most cores at these rates.
+
+## Calm, at `c7385a2f`
+
+The second machine also ran `./tern bench --duration 8s` in turns, with seeds 61 to 63. The checker always passed.
+
+| | 0.7.0 | `c7385a2f` | Of the medians |
+| --- | --- | --- | --- |
+| Controllers' cores | 10.4, 10.6, 10.0 | 9.3, 9.2, 8.9 | **0.88** |
+| The input layer's | 3.9, 4.0, 3.8 | 3.5, 3.4, 3.3 | 0.87 |
+| Install p50, ms | 4.1, 4.1, 3.7 | 3.9, 3.7, 3.5 | 0.90 |
+| Install p99, ms | 12.0, 11.3, 10.8 | 10.9, 11.3, 9.9 | 0.97 |
+| Acknowledgement p50, ms | 4.7, 4.8, 4.3 | 5.4, 5.1, 5.0 | 1.08 |
+| Acknowledgement p99, ms | 11.7, 10.7, 10.4 | 12.2, 12.3, 11.0 | **1.14** |
+
+The [shorter rest between consultations](receipts.md#what-they-cost) was meant to bring that last figure from 1.17 to under 1, and did not. What else sets it is unknown.
 
 ## Lanes
 
