@@ -171,3 +171,51 @@ The checker compiles each touched tenant after each group, at over a millisecond
 | Share the groups | Each host replays up to its stretch, and compiles that for all switches. A table's digest is a sum, so the stretches join end to end. Chosen |
 
 A and B were checked side by side in 7 minutes, on the 51 hosts of switches and the generators. The last stretch's host must replay everything, and sets that time.
+
+## The fourth set
+
+It ran `8e6c6517` for 54 minutes and 322 core-hours. Over a quarter of those were lost, as [told below](#what-went-wrong-in-the-running).
+Its hosts were the worst so far. Half of the machines lost a quarter of their working time or more, and some lost two thirds. Which ones changed from minute to minute, so replacing them would not have helped.
+
+```sh
+tools/fleet floor -- --warm-up 12 --turn 15 --rounds 2 --base rate=5000,drivers=2 --try rest=4000
+tools/fleet load -- --wait-reachable --outages --seed 9101 --warm-up 40s --duration 1h --retry-for 5m   # H: calm, two cuts, two losses
+tools/fleet load -- --rate 20000 --sample 0.05 --seed 9102 --warm-up 30s --duration 300s --retry-for 3m  # I
+tools/fleet load -- --rate 40000 --sample 0.02 --seed 9103 --warm-up 30s --duration 60s --retry-for 3m   # J
+tools/fleet load -- --wait-reachable --seed 9104 --warm-up 30s --duration 1h --retry-for 3m              # K: two cuts, with the waits logged
+tools/fleet check -- --away SWITCH,...=FROM:TO --outage FROM:TO
+```
+
+JFR sampled the input controllers, three logical and three chassis controllers every 10 ms throughout, but for the first loss. So no stall went unprofiled, and no profiler started within a measurement.
+
+| Row | p50 / p99 / worst, ms | The fullest thread |
+| --- | --- | --- |
+| The floor at 5,000 a second, two minutes before H | 160 / 716 | |
+| Calm, 110 s | 72 / 250 / 848 | `installs`, 0.47 |
+| The floor at 20,000 | 470 / 6,202 | |
+| 20,000 for five minutes | 148 / 855 / 2,102; no 429 | applying, 0.43 to 0.6; `installs`, 0.53 |
+| 40,000 | Only 21,000 to 25,000 were saved, and changes waited up to two minutes | the leader's applying, 0.75, with 0.1 in pauses |
+| Four cuts: slowest | 5.2, 5.1, 2.8 and 4.6 s; 1, 6,826, 0 and 0 429s | HTTP, 0.7 each, in the first |
+| Their returns: slowest | 5.3, 3.8, 3.4 and 2.6 s; 29,016 429s in the first | |
+| Two losses: first answer; backlog gone | 13 and 14 s; 35 and 37 s | `installs`, 0.95 for 3 s; then applying, 0.8 |
+
+The floor was slower than Tern, so it timed a worse minute, and gives no ratio.
+The checker passed I's 6,661,511 changes. In H's 2,848,893 it found no wrong rule or answer, but 42,654 changes over the bound, which runs from the restart after a loss. Nothing else in H took 6 s. J and K were not checked.
+
+**20,000 a second.** The tail is one follower at a time. Applying costs 21 to 30 µs a change, and its profile is flat. When the host takes 40 to 50% of that machine, the follower falls up to a second behind, and its clients wait.
+Of the 30 stretches of ten seconds, 17 had a p99 under 500 ms. Below the input layer no thread was over 0.32.
+
+**40,000 a second.** A change took 0.6 to 1 s to its commit, so the generators sent it to further members, and answers of 200 were a quarter more than the changes. The lower layers had *less* to do than at 20,000, as groups were larger.
+
+**The total loss.** The 28 s without a save did not come again. Logical controllers were ready after 5.5 s, input controllers after 6.5 to 8.6, and chassis controllers after 10 to 12.
+The backlog then drained at 24,000 to 29,000 a second, with 35,000 429s. `installs` spent its time evenly on reports, waits and admission, so we changed nothing there.
+
+### The cut
+
+The tool that cuts takes 0.6 to 1.5 s to reach all machines, and that is in the figures. In the first and fourth cuts the generators still reached the zone.
+The election took under a second, and the map's healing played no part. [Two other causes](away-switches.md#two-delays-that-only-the-region-showed) are mended. The 429s were [admission's](admission-by-progress.md), which changed too.
+
+### What went wrong in the running
+
+- `finish` and `stop` were given as one command. Only generators wait in `finish`, so the controllers stopped under them, and one waited for ten minutes with all machines held.
+- Two checks ran side by side, and five replays were killed for want of memory. Their half-written forecasts were handed on, and showed as wrong rules. `check` now hands on nothing then. Those replays were run again alone, and all logs judged anew.
