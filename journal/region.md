@@ -1,5 +1,7 @@
 # The region on separate machines
 
+The latest figures are those of [the fifth set](#the-fifth-set).
+
 ## The questions
 
 A region has 15,000 switches and 500,000 ports, which become about 30 million rules. One 32-core machine holds only a part of it,
@@ -213,9 +215,44 @@ The backlog then drained at 24,000 to 29,000 a second, with 35,000 429s. `instal
 ### The cut
 
 The tool that cuts takes 0.6 to 1.5 s to reach all machines, and that is in the figures. In the first and fourth cuts the generators still reached the zone.
-The election took under a second, and the map's healing played no part. [Two other causes](away-switches.md#two-delays-that-only-the-region-showed) are mended. The 429s were [admission's](admission-by-progress.md), which changed too.
+The election took under a second, and the map's healing played no part. [Two other causes](away-switches.md#two-delays-that-only-the-region-showed) are mended. The 429s probably came from admission, which excused too few changes after a stall, and changed too.
 
 ### What went wrong in the running
 
 - `finish` and `stop` were given as one command. Only generators wait in `finish`, so the controllers stopped under them, and one waited for ten minutes with all machines held.
 - Two checks ran side by side, and five replays were killed for want of memory. Their half-written forecasts were handed on, and showed as wrong rules. `check` now hands on nothing then. Those replays were run again alone, and all logs judged anew.
+
+## The fifth set
+
+It ran `c7385a2f` on as many machines, for 241 core-hours, and repeated every row, since none had passed and the code of each had changed. The hosts were as bad, and the third input controller's was slower than the others'.
+The commands were the fourth set's, with seeds 9201 to 9205: L had calm and three cuts, M calm and two losses, and N, O and P had 20,000, 30,000 and 40,000 a second. The returns from the losses were not profiled.
+
+| Row | p50 / p99 / worst, ms | The fourth set |
+| --- | --- | --- |
+| The floor; then calm, for 90 s | 185 / 466; 105 / 315 / 903 | 160 / 716; 72 / 250 |
+| The floor; then calm, for 55 s | 118 / 386; 102 / 347 / 1,007 | |
+| 20,000 for five minutes | 222 / 787 / 1,512; no 429, and 13,600 503s | 148 / 855 / 2,102 |
+| 30,000: saved a second; slowest answer | All; 2.9 to 8.3 s at five generators, and 24.6 s at the sixth | |
+| 40,000: saved a second | 30,000 to 34,000; the slowest took 86 s | 21,000 to 25,000 |
+| Three cuts: slowest; 429s | 2.4, 2.2 and 2.9 s; none | 5.2, 5.1, 2.8 and 4.6 s; up to 6,826 |
+| Their returns | 3.3, 3.8 and 3.3 s; none | 2.6 to 5.3 s; up to 29,016 |
+| Two losses: changes flow; backlog gone | 18 and 16 s; 46 and 49 s | 13 and 14 s; 35 and 37 s |
+| Their 429s | 327,000 and 139,000 | 35,000 and 42,000 |
+
+The sets had different machines, so a difference between them is no measure of the code. A cut's figure is for the changes that were answered before the zone came back. "Flow" is the thousandth answer here, and the first in the fourth set. They are about 2 s apart.
+
+The checker passed L's 1,618,750 changes and N's 6,662,919. In M's 1,705,527 it found no wrong rule or answer, but 49,246 changes over the bound.
+O could not be checked, since the generator's copy of the log had a gap, and P was not. L and N each drew about 200 429s while their tenants were made, before the warm-up.
+
+**Calm** was 0.68 and 0.90 times the floor. That is no proof of being near a limit. The floor's median was three to four times what it was on the third set's machines, and it never passes a switch to a twin, so it may suffer more from one starved host. A rest of 12 ms did not help it: 126 / 714.
+
+**A member that falls behind stays behind.** At 20,000 a second, the third input controller said for 220 s of the 300 that it was catching up, and the other two served. At 30,000 and 40,000 it did so throughout, with its apply thread at 0.9.
+Admission goes by the members that serve, so the slowest is left out, and one more failure would then stop changes until it had caught up. That was not tried.
+With it out of the way, the tail at 20,000 came from below: a mean of 148 ms from the commit to the install, with round trips of 70 ms at the p99, and no thread there over 0.32.
+
+**The highest rate** is the apply thread's, at 0.75 to 0.85 with a tenth in pauses. `installs` and each HTTP thread are at 0.55 to 0.7, so they come next.
+At 30,000, the sixth generator began 17 s after the others, and its delay was in its own sending. So all six sent together for only 40 s of the measured minute, and that rate is not shown to hold.
+
+**The total loss got worse.** Chassis controllers were ready after 12 to 17.5 s. The backlog drained at 14,000 to 25,000 a second, with no thread over 0.8, and the third member took 52 s to catch up after the second loss.
+Nearly all the 429s said that too many changes had yet to reach the switches, although admission's limit was mostly the log's. They were three to nine times as many as before [one verdict ended every wait](one-verdict.md), and each is sent again.
+We do not know how much of the 11 s is that, and how much the machines. Both releases should play this backlog on the same machines.

@@ -15,7 +15,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
 - [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can refuse some for over 10 s
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
-- [cut-zone-gets-many-refused](cut-zone-gets-many-refused.md): In a region, a zone that is cut off costs 7 s and many 429s
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [emptied-cache-loses-a-ping-in-a-flood](emptied-cache-loses-a-ping-in-a-flood.md): On the kernel datapath, a flood can cost another tenant a packet if the cache is emptied by hand
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
@@ -144,6 +143,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [cut-off-member-says-port-is-down](cut-off-member-says-port-is-down.md): A cut-off or paused member ended `wait=up` with `up: false`, also for a revoked token
 - [cut-off-replica-counts-as-spare](cut-off-replica-counts-as-spare.md): The status counted on controllers whose links were cut
 - [cut-off-shard-gets-all-refused](cut-off-shard-gets-all-refused.md): A chassis shard that had lost only the logical layer got every tenant refused
+- [cut-zone-gets-many-refused](cut-zone-gets-many-refused.md): In a region, a zone that is cut off costs 7 s and many 429s
 - [damage-in-mid-offer-stops-the-leader](damage-in-mid-offer-stops-the-leader.md): Damage to a snapshot's list in the middle of an offer stops the leader
 - [damaged-audit-file-shows-no-gap](damaged-audit-file-shows-no-gap.md): A damaged audit file ends the trail, and no gap is listed
 - [damaged-part-is-linked-into-later-snapshots](damaged-part-is-linked-into-later-snapshots.md): A damaged part of a snapshot is linked into later snapshots
