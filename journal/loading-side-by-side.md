@@ -66,6 +66,27 @@ The times are of the giant's slowest change, and include the outage. The checker
 
 That answer still waits for every table to be read, which is [quicker now](sums.md).
 
+## Again, at `23fee132`
+
+These took turns with 0.7.0 (`c56abb2f`) on a fresh machine of 32 cores, with seeds 60 to 62. Each turn ran `./tern bench --scenario` with these three:
+
+- `backlog --hold 1s --duration 20s --warm-up 5s`
+- `pair --targets logical-shard-0,chassis-shard-0 --hold 12s --duration 20s`
+- `kill --duration 15s`
+
+| | 0.7.0 | `23fee132` | Of the medians |
+| --- | --- | --- | --- |
+| The whole turn's wait for the host (`vcpu_wait_s`), s | 38, 2, **291** | 2, **110**, **84** | |
+| `backlog`: the first install, s | 7.61, 6.94, 9.54 | 5.80, 5.37, 5.35 | 0.71 |
+| the last, s | 15.36, 12.05, 17.43 | 8.14, 6.66, 7.52 | 0.49 |
+| changes that the checker found late | 1,879, 173, 7,231 | 0, 0, 0 | |
+| 429s, thousands | 98, 50, 142 | 0, 0, 0 | |
+| `pair`: the slowest change, s | 4.26, 3.59, 3.80 | 2.16, 2.23, 2.51 | 0.59 |
+| `kill`: the slowest change, ms | 189, 271, 249 | 117, 229, 148 | 0.59 |
+
+The checker failed all three of 0.7.0's backlogs, and passed every other run.
+A turn that waited over 50 s mostly times the host, and **three of the six did.** The quietest turn of each, with different seeds, gives 0.84, 0.68, 0.60 and 0.43 for the four ratios.
+
 ## What is left
 
 The controllers' 19 cores are now busy from the first second to the last, so the next gain must come from less work.
