@@ -14,10 +14,8 @@ import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.Response;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -57,7 +55,8 @@ public final class Admission {
   private final BulkLane bulk = new BulkLane();
   private final Payers payers;
   private final WaitingRoom waitingRoom;
-  private final Map<Long, Waiter> byTicket = new ConcurrentHashMap<>();
+  private final Tickets tickets = new Tickets(this::carryOut);
+  private final AtomicInteger deferred = new AtomicInteger();
   private final Queue<Runnable> messages = new ConcurrentLinkedQueue<>();
   private final AtomicLong room = new AtomicLong();
   private final AtomicInteger unsaved = new AtomicInteger();
@@ -225,8 +224,13 @@ public final class Admission {
 
   private void defer(PendingChange change, long ticket) {
     var waiter = new Waiter(change);
-    byTicket.put(ticket, waiter);
-    change.whenComplete((_, _) -> byTicket.remove(ticket, waiter));
+    deferred.incrementAndGet();
+    messages.add(() -> tickets.deferred(ticket, waiter));
+    change.whenComplete(
+        (_, _) -> {
+          deferred.decrementAndGet();
+          messages.add(() -> tickets.ended(ticket, waiter));
+        });
     if (waitingRoom.awaitBudget(waiter)) {
       // It keeps its room, so that the flood behind it is refused before the log.
       unsaved.incrementAndGet();
@@ -248,7 +252,13 @@ public final class Admission {
   /** Takes a budget from the log. For any thread. */
   void heard(Budget budget) {
     messages.add(() -> follow(budget));
-    if (!budget.notice().verdicts().isEmpty() || !byTicket.isEmpty()) {
+    heardVerdicts(budget);
+  }
+
+  /** Takes only its verdicts. For any thread. */
+  void heardVerdicts(Budget budget) {
+    messages.add(() -> budget.notice().verdicts().forEach(verdict -> tickets.heard(verdict, now)));
+    if (!budget.notice().verdicts().isEmpty() || deferred.get() > 0) {
       serveSoon();
     }
   }
@@ -288,14 +298,14 @@ public final class Admission {
   private void follow(Budget budget) {
     backlog.heard(Math.min(budget.notice().written(), newestGroup));
     turns.heard(budget, now);
-    for (Budget.Verdict verdict : budget.notice().verdicts()) {
-      Waiter waiter = byTicket.remove(verdict.ticket());
-      if (waiter != null && verdict.retryMillis() > 0) {
-        long rest = MILLISECONDS.toNanos(verdict.retryMillis()) - Deadlines.VERDICT;
-        waitingRoom.refuse(waiter, WaitingRoom.NO_TURN.retryAfter(rest), InputMetrics.TURN);
-      } else if (waiter != null) {
-        giveTurn(waiter, verdict.ticket());
-      }
+  }
+
+  private void carryOut(Waiter waiter, Budget.Verdict verdict) {
+    if (verdict.retryMillis() > 0) {
+      long rest = MILLISECONDS.toNanos(verdict.retryMillis()) - Deadlines.VERDICT;
+      waitingRoom.refuse(waiter, WaitingRoom.NO_TURN.retryAfter(rest), InputMetrics.TURN);
+    } else {
+      giveTurn(waiter, verdict.ticket());
     }
   }
 

@@ -36,17 +36,20 @@ public final class ApplyTimer implements Consumer<@Nullable Cost> {
     lastNanos = now;
   }
 
-  /** What is replayed at a start is long out of date. */
+  /** What is applied late is out of date. Only its verdicts count, since changes wait for those. */
   public void finish(List<byte[]> commands) {
-    if (caughtUp.getAsBoolean()) {
-      for (byte[] command : commands) {
-        Budget budget = Budget.in(command);
-        if (budget != null) {
-          admission.heard(budget);
-        } else if (command[0] == Command.TellRefused.TYPE) {
-          admission.heard((Command.TellRefused) Command.decode(command));
-        }
+    boolean current = caughtUp.getAsBoolean();
+    for (byte[] command : commands) {
+      Budget budget = Budget.in(command);
+      if (budget != null && current) {
+        admission.heard(budget);
+      } else if (budget != null) {
+        admission.heardVerdicts(budget);
+      } else if (current && command[0] == Command.TellRefused.TYPE) {
+        admission.heard((Command.TellRefused) Command.decode(command));
       }
+    }
+    if (current) {
       admission.applied(changes);
     }
     changes = List.of();
