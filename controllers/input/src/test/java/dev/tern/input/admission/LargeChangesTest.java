@@ -59,6 +59,19 @@ class LargeChangesTest extends AdmissionStory {
     assertThat(second.installed()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "-1, 950"})
+  void aDeferredChangeGetsItsTurnAtAControllerThatIsBehind(int unready, int deferralsLateMs) {
+    cluster.send(0, Job.large("a", 100_000, 0));
+    cluster.run(100);
+    cluster.unready = unready;
+    cluster.deferralsLateMs = deferralsLateMs;
+    Sent second = cluster.send(1, Job.large("b", 100_000, 0));
+    cluster.run(5000);
+    assertThat(cluster.deferrals).isPositive();
+    assertThat(second.installed()).isTrue();
+  }
+
   /** Two of the four share a controller, and controller 0 is always served first. */
   @ParameterizedTest
   @ValueSource(ints = {3, 5})

@@ -164,12 +164,26 @@ public final class ModelCluster {
         () -> MILLISECONDS.toNanos(ms));
   }
 
+  /** A controller that applies the log, but does not count as caught up. */
+  int unready = -1;
+
+  /** How long after applying a deferral a controller tells its change. */
+  int deferralsLateMs;
+
   private Done told(Command command) {
     if (command instanceof Command.Allow(Budget budget)) {
       spending.follow(budget);
-      return new Done(0, () -> everywhere(node -> node.heard(budget)));
+      return new Done(0, () -> everywhere(node -> tell(node, budget)));
     }
     return new Done(0, () -> everywhere(node -> node.heard((Command.TellRefused) command)));
+  }
+
+  private void tell(Admission node, Budget budget) {
+    if (nodes.indexOf(node) == unready) {
+      new ApplyTimer(node, () -> false).finish(List.of(new Command.Allow(budget).encode()));
+    } else {
+      node.heard(budget);
+    }
   }
 
   Admission node(int index) {
@@ -352,7 +366,12 @@ public final class ModelCluster {
               node ->
                   node.applied(
                       List.of(new Admission.Applied(cost, MILLISECONDS.toNanos(applyMs)))));
-          onceAppliedBy(origin, () -> answer.complete(result));
+          Runnable complete = () -> answer.complete(result);
+          onceAppliedBy(
+              origin,
+              tried.deferred() && deferralsLateMs > 0
+                  ? () -> at((double) ms + deferralsLateMs, complete)
+                  : complete);
         });
   }
 
