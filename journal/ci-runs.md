@@ -76,5 +76,8 @@ Every full run of `.ci/run` since this design, on 32 cores.
 | | | | `ReferencePageTest` | A row of the pipeline's page had been edited by hand |
 | | | | `OverloadTest` | The exact throttle [met the same open bug](bugs/overload-test-gets-no-overload.md), and was reverted. Repeats of the released form then [showed another](bugs/flood-near-capacity-is-refused-late.md) |
 | `545e38ea`, with builds beside it at a low priority | 26 | 3,773, 0, 57 | none | |
+| `8e6c6517` | 26 | passed | none | |
+| `c7385a2f`, with builds beside it at a low priority | 26 | 3,975, 1, 63 | `RestartSimulationTest` | [An heir dropped what its switches had missed](bugs/heir-drops-what-its-switches-missed.md) |
+| `23fee132`, the same until its timed tests | 26 | 3,977, 1, 63 | `OverloadTest`, which passed when repeated | Most likely, [deferred changes missed their verdicts](bugs/deferred-change-misses-its-verdict.md) |
 
 Outside those runs, `UnreadOutputTest` failed once on starved cores, with empty output. By reading, the JDK may drain the pipe when the process exits, before the test has read it. That is not shown, and not mended.

@@ -161,6 +161,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [deaf-member-speaks-of-installs](deaf-member-speaks-of-installs.md): A member that heard no chassis controller called a lost change installed, and withheld second events
 - [death-in-a-replacement-stops-elections](death-in-a-replacement-stops-elections.md): The leader's death in the middle of a replacement stops all changes
 - [decomposed-name-is-not-found](decomposed-name-is-not-found.md): A name was written, and not found at the same URL
+- [deferred-change-misses-its-verdict](deferred-change-misses-its-verdict.md): At a controller that was behind, deferred changes got no turn, and were refused after 4.1 s
 - [delete-by-file-ignores-revision](delete-by-file-ignores-revision.md): `tern delete -f` deleted what had changed since its `revision`
 - [delete-ignores-revision](delete-ignores-revision.md): A delete ignored a stale `revision`
 - [deleted-address-groups-rule-stays](deleted-address-groups-rule-stays.md): A rule that went with its address group stayed in Tern

@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** a reader of [the one verdict](../one-verdict.md), and by the benchmark: two cold starts at 20,000 changes a second had a 429 after 4.1 and 4.2 s, which were not traced.
+**Found by** a reader of [the one verdict](../one-verdict.md), and by the benchmark: two cold starts at 20,000 changes a second had a 429 after 4.1 and 4.2 s, which were not traced. They may have [missed their verdicts](deferred-change-misses-its-verdict.md), which is mended.
 
 **Cause,** of the known case. A change that the log defers after it has waited 850 ms can no longer be refused within the second. It stays for the chance of being saved, and is refused at 4.1 s if it was not.
 
