@@ -140,6 +140,22 @@ Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoad
 - What has stayed for over 0.7 s when a layer slows down is refused late. [In an overload, nothing stays any more](one-verdict.md).
 - When only HTTP is short of cores, nothing is refused before 4.1 s. The connections bound that wait.
 
+## The thresholds, in 0.8.0
+
+A change goes at once while the layers below hold less than they write in 1.2 s, or in 2.5 s under a usual load (2,500 changes a second, more with many switches).
+Otherwise it waits, and turns alternate between the lightest tenant and the oldest retry. After 0.4 s it goes first, if all that waits would be in time: installed within a second more than the layers may hold.
+**At 0.7 s it gets a 429 if the cluster is overloaded,** whatever it waits for: the load is well above the usual, or what waits and was lately refused would not be in time. Once refusals have begun, a queue that would not be in time is cut at 0.4 s, and so is any while the log defers changes.
+A stall is no overload unless the load rises, or is heavy and meets late layers. Nor are the 10 s after a start for which many changes waited, until one has waited in vain.
+Any other change stays until 4.1 s, or until its wait and the age of the work below add up to 7 s. `WaitingRoom` gives these verdicts.
+
+Three limits protect small tenants, even while there is room:
+
+- A **large** change reaches over 100 resources, or writes over 100 rules to one switch. It needs a logged budget, and waits for the next if that is spent.
+- While [large parts](../docs/architecture.md#shards-and-streams) run over half a second late, tenants that lately changed 2,048 or more distinct rules at once wait.
+- A tenant on 256 or more switches may have 800 unwritten rules for each.
+
+A long line behind the third limit is refused quickly. Behind the second, only operators' changes are.
+
 ## Budgets, in 0.8.0
 
 Every input controller applies every change. So each knows what every tenant has cost, how fast the layers below drain, and how many rules each switch owes.
