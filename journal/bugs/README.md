@@ -186,6 +186,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [dropped-offer-leaves-member-behind](dropped-offer-leaves-member-behind.md): A restarted member stayed behind for good after a failed copy of a snapshot
 - [dry-run-recounts-a-switch](dry-run-recounts-a-switch.md): A dry run that deleted a switch and put it again counted all its base rules twice
 - [dry-run-shows-balancers-to-compute-token](dry-run-shows-balancers-to-compute-token.md): A compute token could read any tenant's balancers
+- [dual-stack-balancer-is-undercounted](dual-stack-balancer-is-undercounted.md): The limits counted too few rules for a balancer with IPv6
 - [early-adopt-reports-success](early-adopt-reports-success.md): `adopt --all --wait` exited with 0, having adopted nothing
 - [early-end-of-migration-needs-no-force](early-end-of-migration-needs-no-force.md): Ending a migration too early cut off a running guest, with no `--force`
 - [edit-deletes-a-spared-port](edit-deletes-a-spared-port.md): After a restore of Neutron, an operator's edit deleted a port that the comparison had spared

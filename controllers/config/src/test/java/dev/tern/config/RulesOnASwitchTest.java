@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** Each balancer has 64 members on one switch, and puts 4,160 rules on that alone. */
 class RulesOnASwitchTest {
   private Driver driver = Driver.atLevel(FeatureLevel.STEADY).addTenants();
+  private boolean dualStack;
 
   @Test
   void aSwitchsOwnRulesCountTowardsItsLimit() {
@@ -60,6 +61,29 @@ class RulesOnASwitchTest {
         .isEqualTo(before);
   }
 
+  /** In IPv4 alone, 92 of them fit. With IPv6, each puts 4,416 rules on the switch. */
+  @Test
+  void aBalancersRulesForIpv6CountFromLevel9() {
+    dualStack = true;
+    addBalancers("a", "hv-1", 64);
+    addBalancers("b", "hv-1", 23);
+    assertThat(driver.refuse(balancer("b23", "b", 23)))
+        .contains("more than 400000 rules on a switch");
+  }
+
+  @Test
+  void aBalancersRulesForIpv6CountAsDistinctOnlyFromLevel9() {
+    dualStack = true;
+    driver = Driver.atLevel(FeatureLevel.SOUND).addTenants();
+    for (String set : List.of("a", "b", "c", "d", "e")) {
+      addBalancers(set, null, 64);
+    }
+    addBalancers("f", null, 20);
+    driver.apply(new Command.RaiseLevel(FeatureLevel.STEADY));
+    assertThat(driver.refuse(balancer("f20", "f", 20))).contains("too many rules");
+    driver.accept("delete load_balancer acme/f0");
+  }
+
   /** The frozen estimate of these groups is just the limit. */
   @Test
   void theRuleThatLoadsAPrefixCountsFromLevel9() {
@@ -82,8 +106,9 @@ class RulesOnASwitchTest {
   private void addBalancers(String set, @Nullable String on, int count) {
     String place = on == null ? "" : ", switch: '" + on + "'";
     driver.accept(
-        "put subnet acme/%s {network: 'net', cidr: '10.%d.0.0/24'}"
-            .formatted(set, (int) set.charAt(0)));
+        "put subnet acme/%s {network: 'net', cidr: '10.%d.0.0/24'%s}"
+            .formatted(
+                set, (int) set.charAt(0), dualStack ? ", cidr6: 'fd0%s::/64'".formatted(set) : ""));
     driver.accept("put port acme/vip-%s {subnet: '%<s'}".formatted(set));
     driver.accept(
         each(64, i -> "put port acme/%s%d {subnet: '%s'%s}".formatted(set, i, set, place)));

@@ -138,6 +138,34 @@ class RuleBoundsTest {
         .isEqualTo(estimate.inAll() + estimate.laterInAll());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "'fd00::/64'"})
+  void theEstimateCountsABalancersRulesBesideItsMembers(String cidr6) {
+    saved.accept(
+        """
+        [{'op':'patch','kind':'subnet','tenant':'t','name':'s','cidr6':%s},
+         {'op':'put','kind':'port','tenant':'t','name':'vip','subnet':'s'}]"""
+            .formatted(cidr6));
+    for (String listeners : List.of("[]", "[{'protocol':'tcp','port':80}]")) {
+      saved.accept(
+          """
+          [{'op':'put','kind':'load_balancer','tenant':'t','name':'lb','port':'vip',
+            'members':['a'],'listeners':%s}]"""
+              .formatted(listeners));
+      List<Resource> resources = saved.resourcesOf("t");
+      Resource balancer =
+          resources.stream().filter(it -> it.name().equals("lb")).findFirst().orElseThrow();
+      Recipe recipe = Pipeline.recipe(balancer);
+      List<Recipe.Fact> read = Facts.among(resources).readBy(recipe);
+      assertThat(recipe.spanRules(read))
+          .hasSizeLessThanOrEqualTo(RuleEstimate.sharedRules(balancer));
+      assertThat(recipe.localRules(recipe.sites().getFirst(), read))
+          .as(listeners)
+          .hasSizeLessThanOrEqualTo(
+              RuleEstimate.localRules(balancer) + RuleEstimate.laterLocal(balancer));
+    }
+  }
+
   @Test
   void noTwoBaseRulesHaveOneKey() {
     assertThat(Pipeline.BASE.stream().map(rule -> rule.on(0).decode().orElseThrow().key()))

@@ -296,8 +296,10 @@ final class RewriteEstimate {
 
   private void countLocal(@Nullable Resource resource) {
     if (resource instanceof LoadBalancer balancer) {
+      int later = Feature.LATER_RULES_COUNTED.at(level) ? RuleEstimate.laterPerSeat(balancer) : 0;
+      int perSeat = RuleEstimate.perSeat(balancer) + later;
       for (LoadBalancer.Member member : balancer.members()) {
-        member.seats().forEach(at -> local.addTo(at.switchKey(), RuleEstimate.perSeat(balancer)));
+        member.seats().forEach(at -> local.addTo(at.switchKey(), perSeat));
       }
     }
     List<Port.Binding> bindings = resource == null ? List.of() : resource.bindings();
@@ -403,7 +405,8 @@ final class RewriteEstimate {
     boolean serves =
         resource instanceof Port
             && (served || store.holdings(resource.tenant()).estimate().serves());
-    return RuleEstimate.localRules(resource) + (serves ? resource.bindings().size() : 0);
+    int later = Feature.LATER_RULES_COUNTED.at(level) ? RuleEstimate.laterLocal(resource) : 0;
+    return RuleEstimate.localRules(resource) + later + (serves ? resource.bindings().size() : 0);
   }
 
   /** What a switch that the tenant leaves need not delete one by one. */

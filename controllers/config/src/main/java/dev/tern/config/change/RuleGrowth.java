@@ -40,7 +40,9 @@ final class RuleGrowth {
       everywhere +=
           (long) sign
               * (RuleEstimate.sharedRules(resource) + filters + RuleEstimate.later(resource));
-      local += (long) sign * RuleEstimate.localRulesAtRest(resource);
+      local +=
+          (long) sign
+              * (RuleEstimate.localRulesAtRest(resource) + RuleEstimate.laterLocalAtRest(resource));
       RuleEstimate.ownRules(resource, (key, rules) -> own.addTo(key, (long) sign * rules));
     }
   }

@@ -141,8 +141,7 @@ final class SizeCheck {
 
   private void checkEachSwitch(int tenant, RuleEstimate estimate) {
     if (Feature.RULE_LIMIT_FOR_EACH_SWITCH.at(level)) {
-      IntList full =
-          estimate.switchesAbove(Limits.RULES_TO_JOIN_A_TENANT - estimate.laterPerSwitch());
+      IntList full = estimate.switchesAbove(Limits.RULES_TO_JOIN_A_TENANT - estimate.laterToJoin());
       if (!full.isEmpty() && full.intStream().anyMatch(new RuleGrowth(tenant, drafts)::addsTo)) {
         throw tooManyRules("more than " + Limits.RULES_TO_JOIN_A_TENANT + " rules on a switch");
       }
@@ -151,10 +150,10 @@ final class SizeCheck {
 
   /** A tenant that only these take above a limit can be edited, but cannot grow. */
   private void checkLaterRules(int tenant, RuleEstimate estimate) {
-    long later = estimate.laterPerSwitch();
     boolean above =
-        estimate.toJoin() + later > Limits.RULES_TO_JOIN_A_TENANT
-            || estimate.perSwitchAtRest() + later > Limits.DISTINCT_RULES_PER_TENANT
+        estimate.toJoin() + estimate.laterToJoin() > Limits.RULES_TO_JOIN_A_TENANT
+            || estimate.perSwitchAtRest() + estimate.laterPerSwitchAtRest()
+                > Limits.DISTINCT_RULES_PER_TENANT
             || estimate.placedFilters() + estimate.laterPlacedFilters()
                 > Limits.PLACED_FILTERS_PER_TENANT
             || estimate.inAll() + estimate.laterInAll() > Limits.RULES_PER_TENANT;

@@ -96,6 +96,11 @@ public final class RuleEstimate {
   private long laterFilters;
   private long laterPlaced;
 
+  /** Those of balancers, beside their members: on every seat, and on one seat of each. */
+  private long laterLocal;
+
+  private long laterLocalAtRest;
+
   /**
    * The subnets that serve metadata or names. While there is one, each seat may have a rule more.
    */
@@ -126,6 +131,8 @@ public final class RuleEstimate {
     laterShared = other.laterShared;
     laterFilters = other.laterFilters;
     laterPlaced = other.laterPlaced;
+    laterLocal = other.laterLocal;
+    laterLocalAtRest = other.laterLocalAtRest;
   }
 
   /** The estimate for one tenant's resources. */
@@ -173,14 +180,24 @@ public final class RuleEstimate {
     return shared * switches + local() + placedFilters;
   }
 
-  /** What comes on top of {@link #perSwitch} and of {@link #toJoin}. */
-  public long laterPerSwitch() {
+  /** What comes on top of {@link #toJoin}. */
+  public long laterToJoin() {
     return laterShared + laterFilters;
+  }
+
+  /** On top of {@link #perSwitch}. */
+  public long laterPerSwitch() {
+    return laterToJoin() + laterLocal;
+  }
+
+  /** On top of {@link #perSwitchAtRest}. */
+  public long laterPerSwitchAtRest() {
+    return laterToJoin() + laterLocalAtRest;
   }
 
   /** On top of {@link #inAll}. */
   public long laterInAll() {
-    return laterShared * switches + laterPlaced;
+    return laterShared * switches + laterPlaced + laterLocal;
   }
 
   /** On top of {@link #placedFilters}. */
@@ -195,6 +212,23 @@ public final class RuleEstimate {
       case SecurityGroup group -> namesAnIpv4Prefix(group) ? 1 : 0;
       default -> 0;
     };
+  }
+
+  /** On top of {@link #perSeat}, which leaves out the rules that no listener brings. */
+  public static int laterPerSeat(LoadBalancer balancer) {
+    return balancer.address().ip6() != null ? 4 : balancer.listeners().isEmpty() ? 2 : 0;
+  }
+
+  /** On top of {@link #localRules}. */
+  public static int laterLocal(Resource resource) {
+    return resource instanceof LoadBalancer balancer ? laterPerSeat(balancer) * seats(balancer) : 0;
+  }
+
+  /** On top of {@link #localRulesAtRest}. */
+  public static int laterLocalAtRest(Resource resource) {
+    return resource instanceof LoadBalancer balancer
+        ? laterPerSeat(balancer) * balancer.members().size()
+        : 0;
   }
 
   private static boolean namesAnIpv4Prefix(SecurityGroup group) {
@@ -331,19 +365,26 @@ public final class RuleEstimate {
           : LOCAL_PER_PUBLIC6;
     }
     if (resource instanceof LoadBalancer balancer) {
-      // An unbound member counts too, so that its binding adds nothing here.
-      return perSeat(balancer)
-          * balancer.members().stream().mapToInt(each -> Math.max(1, each.seats().size())).sum();
+      return perSeat(balancer) * seats(balancer);
     }
     return resource.bindings().size() * localRules(OutsideAddress.of(resource));
   }
 
-  /** Gives each switch and what the resource puts on it alone, as if no port were migrating. */
+  /** An unbound member counts too, so that its binding adds nothing. */
+  private static int seats(LoadBalancer balancer) {
+    return balancer.members().stream().mapToInt(each -> Math.max(1, each.seats().size())).sum();
+  }
+
+  /**
+   * Gives each switch and what the resource puts on it alone, as if no port were migrating. No
+   * level below 9 reads this, so it has the later rules too.
+   */
   public static void ownRules(Resource resource, IntIntBiConsumer action) {
     if (resource instanceof LoadBalancer balancer) {
       for (LoadBalancer.Member member : balancer.members()) {
         if (!member.seats().isEmpty()) {
-          action.accept(member.seats().getFirst().switchKey(), perSeat(balancer));
+          action.accept(
+              member.seats().getFirst().switchKey(), perSeat(balancer) + laterPerSeat(balancer));
         }
       }
     } else if (resource instanceof Port port) {
@@ -415,6 +456,9 @@ public final class RuleEstimate {
       laterShared += (long) sign * later(subnet);
       servingSubnets += subnet.services().any() ? sign : 0;
       ipv6Subnets += subnet.cidr6() == null ? 0 : sign;
+    } else if (resource instanceof LoadBalancer) {
+      laterLocal += (long) sign * laterLocal(resource);
+      laterLocalAtRest += (long) sign * laterLocalAtRest(resource);
     }
     List<Port.Binding> bindings = resource.bindings();
     seats += (long) sign * bindings.size();
