@@ -78,7 +78,7 @@ public record Notes(Kind kind, int key, Fields fields) {
         Feature.LARGE_TENANTS.at(level) ? Limits.NOTES_PER_TENANT : Limits.OLDER_NOTES_PER_TENANT;
     for (int i = 0; Feature.NOTES_LIMIT.at(level) && i < growth.size(); i++) {
       int tenant = (int) growth.key(i);
-      if (growth.value(i) > 0 && store.weightOfNotes(tenant) + growth.value(i) > most) {
+      if (growth.value(i) > 0 && store.noteTable.weight(tenant) + growth.value(i) > most) {
         throw new Refusal(
             Problem.Code.TOO_LARGE,
             "the labels and descriptions of tenant "
@@ -101,7 +101,7 @@ public record Notes(Kind kind, int key, Fields fields) {
 
   /** Saves those of a change that nothing can refuse any more. */
   public static void save(List<Draft> drafts, Store store) {
-    if (store.countNotes() == 0 && !anyIn(drafts)) {
+    if (store.noteTable.size() == 0 && !anyIn(drafts)) {
       return;
     }
     for (int i = 0; i < drafts.size(); i++) {
@@ -110,10 +110,10 @@ public record Notes(Kind kind, int key, Fields fields) {
         draft.notesBefore = store.notes(draft.before);
       }
       if (draft.replaced && draft.before != null) {
-        store.note(draft.before, Fields.EMPTY);
+        store.noteTable.set(draft.before, Fields.EMPTY);
       }
       if (draft.after != null) {
-        store.note(draft.after, of(draft));
+        store.noteTable.set(draft.after, of(draft));
       }
     }
   }
@@ -122,8 +122,8 @@ public record Notes(Kind kind, int key, Fields fields) {
     return new Section() {
       @Override
       public List<Consumer<ByteBuf>> capture() {
-        int count = store.countNotes();
-        Supplier<List<Notes>> frozen = store.freezeNotes();
+        int count = store.noteTable.size();
+        Supplier<List<Notes>> frozen = store.noteTable.freeze();
         List<Notes> all = new ArrayList<>();
         return IntStream.range(0, Math.max(1, Math.ceilDiv(count, PER_BLOCK)))
             .<Consumer<ByteBuf>>mapToObj(
@@ -148,7 +148,8 @@ public record Notes(Kind kind, int key, Fields fields) {
       public void read(ByteBuf in) {
         for (int left = Wire.readCount(in); left > 0; left--) {
           Kind kind = Kind.read(in);
-          store.load(new Notes(kind, in.readInt(), Fields.decode(in, Schema.of(kind).fields)));
+          store.noteTable.load(
+              new Notes(kind, in.readInt(), Fields.decode(in, Schema.of(kind).fields)));
         }
       }
     };

@@ -176,7 +176,7 @@ public final class Rewind {
             each -> {
               Former former = then.get(Store.id(each));
               store.add(each);
-              store.note(each, former == null ? now.notes(each) : former.notes());
+              store.noteTable.set(each, former == null ? now.notes(each) : former.notes());
             });
     return new Catalog(new Position(now.position().cluster(), group, 0), store);
   }

@@ -66,11 +66,7 @@ public final class Store implements Resources {
   /** By kind and key, one more than the tenant's key. */
   private final List<SharedTable<Void>> tenantByKey;
 
-  /** By {@link #id}, and of {@link #recordsEdition}. */
-  private SharedTable<Notes> notes = SharedTable.ofObjects();
-
-  /** By tenant, the {@link Notes#weight} of its notes. */
-  private SharedTable<Void> weights = SharedTable.ofNumbers();
+  final NoteTable noteTable;
 
   /** By {@link Unique#index}, for those that are neither in a tenant nor on a switch. */
   private final Claims[] claims;
@@ -105,14 +101,14 @@ public final class Store implements Resources {
         new ArrayList<>(Collections.nCopies(Operation.KINDS.size(), SharedTable.ofNumbers()));
     claims = Stream.generate(Claims::new).limit(Unique.all().size()).toArray(Claims[]::new);
     references = new Claims();
+    noteTable = new NoteTable();
   }
 
   private Store(Store other) {
     tenants = other.tenants.copy();
     switches = other.switches.copy();
     tenantByKey = new ArrayList<>(other.tenantByKey);
-    notes = other.notes;
-    weights = other.weights;
+    noteTable = other.noteTable.copy();
     shares = other.shares;
     claims = Arrays.stream(other.claims).map(Claims::copy).toArray(Claims[]::new);
     references = other.references.copy();
@@ -131,57 +127,14 @@ public final class Store implements Resources {
     return new FrozenRecords(tenants.copy(), switches.copy());
   }
 
-  /** The same for their notes. */
-  Supplier<List<Notes>> freezeNotes() {
-    recordsEdition = SharedTable.newEdition();
-    return notes::inOrder;
-  }
-
   @Override
   public Fields notes(Resource resource) {
-    Notes found = notes.size() == 0 ? null : notes.get(id(resource));
-    return found == null ? Fields.EMPTY : found.fields();
+    return noteTable.of(resource);
   }
 
-  /** Neither {@link #add} nor {@link #remove} touches a resource's notes. */
-  void note(Resource resource, Fields fields) {
-    Fields old = notes(resource);
-    if (!fields.isEmpty() || !old.isEmpty()) {
-      Kind kind = resource.kind();
-      notes =
-          notes.with(
-              recordsEdition,
-              id(resource),
-              fields.isEmpty() ? null : new Notes(kind, resource.key(), fields));
-      weigh(resource.tenant(), Notes.weight(kind, fields) - Notes.weight(kind, old));
-    }
-  }
-
-  /** {@link #weighLoadedNotes} must follow, once the resources are there too. */
-  void load(Notes loaded) {
-    notes = notes.with(recordsEdition, id(loaded.kind(), loaded.key()), loaded);
-  }
-
+  /** After a load, once both the notes and the resources are there. */
   public void weighLoadedNotes() {
-    notes.forEach(
-        each ->
-            weigh(
-                holdingsWith(each.kind(), each.key()).key,
-                Notes.weight(each.kind(), each.fields())));
-  }
-
-  private void weigh(int tenant, int more) {
-    if (more != 0) {
-      weights = weights.withNumber(edition, tenant, weightOfNotes(tenant) + more);
-    }
-  }
-
-  long weightOfNotes(int tenant) {
-    return weights.number(tenant);
-  }
-
-  int countNotes() {
-    return notes.size();
+    noteTable.weighLoaded(each -> holdingsWith(each.kind(), each.key()).key);
   }
 
   /** A kind's place in memory, after the kinds that it refers to. It is never stored. */

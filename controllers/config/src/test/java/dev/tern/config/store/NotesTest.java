@@ -63,7 +63,7 @@ class NotesTest {
     assertThat(driver.image()).isEqualTo(image);
     driver.accept("delete network acme/n", "put network acme/n");
     assertThat(labels("network acme/n")).isEmpty();
-    assertThat(driver.machine.store().freezeNotes().get()).isEmpty();
+    assertThat(driver.machine.store().noteTable.freeze().get()).isEmpty();
     assertThat(before.labels(before.find(new ResourceName(Kind.NETWORK, "acme", "n"))))
         .matches(Labels.selector("a=1"));
   }
