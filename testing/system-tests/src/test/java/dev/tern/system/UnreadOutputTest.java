@@ -41,14 +41,16 @@ class UnreadOutputTest {
   @Test
   void aControllerThatIsOutOfMemoryExitsAndSaysWhyThoughItsOutputIsFull(@TempDir Path home)
       throws Exception {
+    // The JDK would empty a pipe of its own once the process has exited.
+    Path pipe = home.resolve("output");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     String fillAndRun =
-        "read go; dd if=/dev/zero of=/dev/stdout oflag=nonblock; exec sh $0 logical --help";
-    var command = new ProcessBuilder("sh", "-c", fillAndRun, install(home).toString());
+        "exec >$1; dd if=/dev/zero of=/dev/stdout oflag=nonblock; exec sh $0 logical --help";
+    var command =
+        new ProcessBuilder("sh", "-c", fillAndRun, install(home).toString(), pipe.toString());
     command.environment().put("TERN_JAVA_OPTS", "-XX:MetaspaceSize=1m -XX:MaxMetaspaceSize=1m");
     Process controller = command.start();
-    // The JDK closes its own end once the process has exited.
-    try (var output = Files.newInputStream(Path.of("/proc/" + controller.pid() + "/fd/1"))) {
-      controller.getOutputStream().close();
+    try (var output = Files.newInputStream(pipe)) {
       assertThat(controller.waitFor(60, TimeUnit.SECONDS)).as("it exits").isTrue();
       assertThat(new String(output.readAllBytes(), UTF_8).trim()).contains("OutOfMemoryError");
     } finally {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.input.admission.ModelCluster.Job;
 import dev.tern.input.admission.ModelCluster.Sent;
 import dev.tern.input.http.Deadlines;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.http.Response;
 import java.util.ArrayList;
 import java.util.List;
@@ -216,6 +218,21 @@ class QuickRefusalsTest extends AdmissionStory {
   @ParameterizedTest
   @CsvSource({"11000, 1, 5", "60000, 1, 5", "11000, 22, 110", "60000, 22, 110"})
   void norDoesOneThatHasWaitedForTheLogFirst(int savedASecond, int oneIn, int rules) {
+    List<Sent> refused = refusedAsTheSwitchesFill(savedASecond, oneIn, rules);
+    assertThat(refused.stream().filter(it -> it.endMs - it.startMs >= 1000).count())
+        .isLessThanOrEqualTo(refused.size() / 500);
+    assertThat(refused).allMatch(it -> it.endMs - it.startMs < 4500);
+    assertThat(refused).hasSizeGreaterThan(1000);
+  }
+
+  @Test
+  @KnownBug("deferred-change-is-refused-late")
+  void norDoTheLastFewOfThose() {
+    List<Sent> refused = refusedAsTheSwitchesFill(11_000, 1, 5);
+    KnownBugs.demand(() -> assertThat(worst(refused)).isLessThan(SECOND));
+  }
+
+  private List<Sent> refusedAsTheSwitchesFill(int savedASecond, int oneIn, int rules) {
     cluster.changesSavedASecond = savedASecond;
     var random = new Random(1);
     int[] open = new int[3];
@@ -233,11 +250,7 @@ class QuickRefusalsTest extends AdmissionStory {
       cluster.run(i % 18 == 0 ? 1 : 0);
     }
     cluster.run(5000);
-    List<Sent> refused = load.stream().filter(Sent::refused).toList();
-    assertThat(refused.stream().filter(it -> it.endMs - it.startMs >= 1000).count())
-        .isLessThanOrEqualTo(refused.size() / 500);
-    assertThat(refused).allMatch(it -> it.endMs - it.startMs < 4500);
-    assertThat(refused).hasSizeGreaterThan(1000);
+    return load.stream().filter(Sent::refused).toList();
   }
 
   @Test

@@ -149,6 +149,23 @@ class SlowdownsTest extends AdmissionStory {
     KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
   }
 
+  /**
+   * Cold code goes from a tenth of its speed to all in 20 s. In order, none would wait over 8 s.
+   */
+  @Test
+  @KnownBug("cold-cluster-passes-the-bound")
+  void soAreThoseOfAFreshClusterThatIsOfferedNearlyItsCapacity() {
+    List<CompletableFuture<Long>> load = new ArrayList<>();
+    for (int ms = 0; ms < 40_000; ms++) {
+      cluster.changesSavedASecond = Math.min(1100, 110 + ms * 0.05);
+      load.add(cluster.insist(ms, Job.small("/t" + ms % 300, ms % 50), "key-" + ms));
+      cluster.run(1);
+    }
+    cluster.run(30_000);
+    long worst = load.stream().mapToLong(CompletableFuture::resultNow).max().orElseThrow();
+    KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
+  }
+
   /** In milliseconds, of 3,000 changes a second, given how many are written at each moment. */
   private long worstOfAFlood(IntUnaryOperator speed) {
     List<Sent> load = new ArrayList<>();
