@@ -79,5 +79,6 @@ Every full run of `.ci/run` since this design, on 32 cores.
 | `8e6c6517` | 26 | passed | none | |
 | `c7385a2f`, with builds beside it at a low priority | 26 | 3,975, 1, 63 | `RestartSimulationTest` | [An heir dropped what its switches had missed](bugs/heir-drops-what-its-switches-missed.md) |
 | `23fee132`, the same until its timed tests | 26 | 3,977, 1, 63 | `OverloadTest`, which passed when repeated | Most likely, [deferred changes missed their verdicts](bugs/deferred-change-misses-its-verdict.md) |
+| `e1bf37e4` | 25 | passed | none | |
 
-Outside those runs, `UnreadOutputTest` failed once on starved cores, with empty output. By reading, the JDK may drain the pipe when the process exits, before the test has read it. That is not shown, and not mended.
+Outside those runs, `UnreadOutputTest` failed once on starved cores, with empty output. By reading, the JDK may drain the pipe when the process exits, before the test has read it. The test now reads a named pipe of its own.

@@ -295,11 +295,9 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [kept-answer-ends-inputs](kept-answer-ends-inputs.md): One tenant's long answer, kept for its key, ends the input controllers
 - [kept-answers-outgrow-a-small-heap](kept-answers-outgrow-a-small-heap.md): The room for kept answers did not shrink with the heap
 - [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
-- [tenants-router-spoofs-on-a-provider-network](tenants-router-spoofs-on-a-provider-network.md): A tenant could attach a router to a provider network, and send through it as anybody
-- [unfiltered-syn-passes-as-a-reply](unfiltered-syn-passes-as-a-reply.md): An unfiltered client's second SYN passed a revoked rule as a reply
-- [kernel-translates-no-reply-that-came-first](kernel-translates-no-reply-that-came-first.md): On the kernel, a server that had forgotten lost its answers through a new gateway
 - [kernel-loses-errors-for-a-remote-cidr](kernel-loses-errors-for-a-remote-cidr.md): On the kernel datapath, an ICMP error did not reach a server that lets an outside client in by `remote_cidr`
 - [kernel-test-kills-a-process-of-the-host](kernel-test-kills-a-process-of-the-host.md): A test on the kernel datapath could end an unrelated process of the host
+- [kernel-translates-no-reply-that-came-first](kernel-translates-no-reply-that-came-first.md): On the kernel, a server that had forgotten lost its answers through a new gateway
 - [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
 - [lagging-member-shows-status-to-revoked-token](lagging-member-shows-status-to-revoked-token.md): A lagging member showed the status to a revoked token
 - [lagging-sender-loses-shared-address-in-migration](lagging-sender-loses-shared-address-in-migration.md): A migration's end lost packets to a shared address
@@ -373,6 +371,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [migration-to-gateway-loses-floating-traffic](migration-to-gateway-loses-floating-traffic.md): A migration to the gateway lost other guests' traffic to the floating IP
 - [missed-change-has-every-table-read](missed-change-has-every-table-read.md): After all chassis controllers restarted beside a large tenant, other tenants' changes passed 10 s
 - [missed-prefix-stays-preferred](missed-prefix-stays-preferred.md): A prefix that changes while the agent is away stays preferred
+- [modest-payer-starves-after-ten-seconds](modest-payer-starves-after-ten-seconds.md): A modest tenant whose retries were 10 s old lost its turns to younger ones
 - [moved-gateway-strands-dhclient](moved-gateway-strands-dhclient.md): A new gateway cuts dhclient guests off for good
 - [moved-onto-old-address](moved-onto-old-address.md): Logical controllers never dialed a moved input controller whose old address another had used
 - [moved-owner-misses-shared-packets](moved-owner-misses-shared-packets.md): The owner of a shared address could miss packets just after it had moved
@@ -725,6 +724,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [tenants-empty-event-says-too-much](tenants-empty-event-says-too-much.md): A tenant's event with no `ops` came while earlier groups were not installed
 - [tenants-export-with-limits-is-refused](tenants-export-with-limits-is-refused.md): A tenant could not put a port back from its export if the port had had limits
 - [tenants-return-to-gateway-without-uplink](tenants-return-to-gateway-without-uplink.md): Tenants were moved back to a gateway that had no uplink
+- [tenants-router-spoofs-on-a-provider-network](tenants-router-spoofs-on-a-provider-network.md): A tenant could attach a router to a provider network, and send through it as anybody
 - [thousands-dot-shrinks-limit](thousands-dot-shrinks-limit.md): `egress_kbps: 500.000` was saved as 500
 - [three-clocks-expire-keys](three-clocks-expire-keys.md): Three leaders whose clocks differed made idempotency keys expire early
 - [tiny-fragments-exhaust-the-agent](tiny-fragments-exhaust-the-agent.md): One guest's tiny fragments run its hypervisor's agent out of memory
@@ -752,6 +752,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [unescaped-label-matches-nothing](unescaped-label-matches-nothing.md): A filter with an accent, as curl sends it, silently matched nothing
 - [unfiltered-fragments-contest-a-flow](unfiltered-fragments-contest-a-flow.md): An unfiltered server's first answer in fragments makes its client need an ingress rule
 - [unfiltered-member-loses-large-datagrams](unfiltered-member-loses-large-datagrams.md): An unfiltered port lost its largest pings once it joined a balancer
+- [unfiltered-syn-passes-as-a-reply](unfiltered-syn-passes-as-a-reply.md): An unfiltered client's second SYN passed a revoked rule as a reply
 - [unheard-switch-counts-as-idle](unheard-switch-counts-as-idle.md): An input controller that had not heard of an unadopted switch let its running guests be cut off
 - [unknown-plugin-is-ignored](unknown-plugin-is-ignored.md): Under Neutron 29, isolated ports reached each other
 - [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway served its old tenant (a limit if nothing names or hears it)

@@ -34,4 +34,4 @@ In one pair of runs, a nearly cold cluster saved 429 changes a second of a flood
 **Then `LateReading` was deleted,** and retries keep their age at every controller. [The new admission](../admission-by-progress.md#at-full-size) has the runs.
 In [seven more](../one-verdict.md#20000-a-second) the checker passed, and the four slowest took 3.4 to 5.0 s from the first sending. From the schedule they took 14 to 19 s, since cold code had left up to 80,000 changes owed. No admission saves those sooner.
 
-**Test.** `PatienceTest.aControllerThatLongReadsLateTakesAllThatHasRoom` and `aRefusedChangeKeepsItsAgeAtEveryController`. What is left has no test but the benchmark, and none is expected to fail.
+**Test.** `PatienceTest.aControllerThatLongReadsLateTakesAllThatHasRoom` and `aRefusedChangeKeepsItsAgeAtEveryController`. `SlowdownsTest.soAreThoseOfAFreshClusterThatIsOfferedNearlyItsCapacity` is expected to fail: its slowest change takes 16 s, since only half of the turns go by age.

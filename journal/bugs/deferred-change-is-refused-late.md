@@ -6,4 +6,4 @@ Status: open
 
 **Cause,** of the known case. A change that the log defers after it has waited 850 ms can no longer be refused within the second. It stays for the chance of being saved, and is refused at 4.1 s if it was not.
 
-**Test.** `QuickRefusalsTest.norDoesOneThatHasWaitedForTheLogFirst` allows 0.2% of such refusals, where the model has 0.11%. None is expected to fail.
+**Test.** `QuickRefusalsTest.norDoesOneThatHasWaitedForTheLogFirst` allows 0.2% of such refusals, where the model has 0.11%. `norDoTheLastFewOfThose` allows none, and is expected to fail.

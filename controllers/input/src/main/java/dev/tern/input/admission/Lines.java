@@ -188,12 +188,17 @@ final class Lines {
     return sent;
   }
 
-  /** A payer that is behind by more than the promised time floods, and waits its turn. */
-  private static boolean mayGoByAge(TenantQueue payer, Predicate<Waiter> among) {
+  private boolean mayGoByAge(TenantQueue payer, Predicate<Waiter> among) {
     return !payer.line.isEmpty()
         && !payer.overShare
         && among.test(payer.line.getFirst())
-        && payer.line.getFirst().refusedNanos() < Deadlines.PROMISE;
+        && !floods(payer);
+  }
+
+  /** Whether it is behind by more than the promised time, and has had far more than most. */
+  private boolean floods(TenantQueue payer) {
+    return payer.line.getFirst().refusedNanos() >= Deadlines.PROMISE
+        && payer.work > 2 * order.get((order.size() - 1) / 2).work;
   }
 
   /** Returns how many went. */

@@ -8,6 +8,7 @@ import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -164,6 +165,26 @@ class SlowdownsTest extends AdmissionStory {
     cluster.run(30_000);
     long worst = load.stream().mapToLong(CompletableFuture::resultNow).max().orElseThrow();
     KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
+  }
+
+  /** The flood's client sends each change until it is saved, as the others do. */
+  @Test
+  void aModestPayerThatHasFallenTenSecondsBehindAFloodKeepsItsTurns() {
+    cluster.changesSavedASecond = 400;
+    var random = new Random(1);
+    List<CompletableFuture<Long>> modest = new ArrayList<>();
+    for (int ms = 0; ms < 40_000; ms++) {
+      boolean floods = ms % 10 < 7;
+      Job job = Job.small(floods ? "/flood" : "/t" + random.nextInt(100), ms % 50);
+      CompletableFuture<Long> took = cluster.insist(ms, job, "key-" + ms);
+      if (!floods) {
+        modest.add(took);
+      }
+      cluster.run(1);
+    }
+    cluster.run(40_000);
+    assertThat(modest.stream().mapToLong(took -> took.getNow(Long.MAX_VALUE)).max().orElseThrow())
+        .isLessThan(20_000);
   }
 
   /** In milliseconds, of 3,000 changes a second, given how many are written at each moment. */
