@@ -56,7 +56,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
 - [unproven-echo-reply-contests-a-ping](unproven-echo-reply-contests-a-ping.md): An echo reply that nobody vouches for makes a running ping need an ingress rule
 - [unwitnessed-restart-needs-a-controller](unwitnessed-restart-needs-a-controller.md): After an `ovs-ctl restart` that no agent saw, guests wait for a controller
-- [user-space-switch-sets-a-new-tap-down](user-space-switch-sets-a-new-tap-down.md): On the user-space datapath, a guest's new tap can stay down
 - [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
 - [virtual-ip-in-a-crowded-range-is-dark](virtual-ip-in-a-crowded-range-is-dark.md): Under Neutron, a virtual IP in a pair's range can still get no packets
 
@@ -767,6 +766,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [upgrade-test-kills-a-stranger](upgrade-test-kills-a-stranger.md): `tools/upgrade-test` could end a process that was not its own
 - [uplink-announced-before-its-link](uplink-announced-before-its-link.md): Outside addresses are announced on a new uplink before it has a link
 - [uplink-in-a-namespace-counts-as-dead](uplink-in-a-namespace-counts-as-dead.md): A working uplink in another namespace counted as having no link
+- [user-space-switch-sets-a-new-tap-down](user-space-switch-sets-a-new-tap-down.md): On the user-space datapath, a guest's new tap could stay down
 - [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
 - [virtual-ip-at-the-gateway-is-dark](virtual-ip-at-the-gateway-is-dark.md): Neutron took a virtual IP at the gateway's address, which got no packets
 - [virtual-ip-in-a-range-is-dark](virtual-ip-in-a-range-is-dark.md): Under Neutron, a virtual IP that lay only in a pair's range got no packets

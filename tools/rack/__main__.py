@@ -24,6 +24,7 @@ import machine
 import migration
 import noise
 import threads
+import tracing
 import witness
 from host import Host, wait_for
 from hypervisor import CONNECTION_TABLE, OPENFLOW, Hypervisor, tunnel_ip
@@ -90,6 +91,12 @@ class Rack:
 
     def signal_switch(self, hypervisor, name):
         self._hypervisors[hypervisor].daemons["ovs-vswitchd"].send_signal(getattr(signal, name))
+
+    def race_to_set_up(self, hypervisor: str, device: str, cause: list[str]) -> None:
+        """Runs a command that makes the switch open a device. That is set up just before the switch writes its flags."""
+        host = self._hypervisors[hypervisor]
+        with tracing.about_to_write_flags(host.daemons["ovs-vswitchd"].pid, device, lambda: host.run(*cause)):
+            host.ip(f"link set {device} up")
 
     def watch(self, hypervisor, device):
         """Listens to a device from now on, as tcpdump does."""

@@ -5,6 +5,7 @@ import dev.tern.agent.answer.Responder;
 import dev.tern.agent.count.Counters;
 import dev.tern.agent.handover.HandOver;
 import dev.tern.agent.map.Binder;
+import dev.tern.agent.map.UndoneSetUps;
 import dev.tern.agent.misses.MissQueues;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
@@ -59,6 +60,7 @@ public final class Agent {
     var upkeep = new Upkeep(ovs, database, zones, uplinks, complaints);
     start("database", database);
     start("map", binder);
+    start("set-ups", new UndoneSetUps(database));
     start("zones", zones);
     start("upkeep", upkeep);
     start("feeders", new Feeders(ovs, database, zones, complaints));

@@ -5,6 +5,7 @@ import static dev.tern.system.Fabric.labelled;
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Folders;
@@ -414,6 +415,24 @@ class PluggingTest {
     vm.setUp();
     database.awaitUp();
     Site.await("it is served", () -> passing(vm, app).size() == 2);
+  }
+
+  @Test
+  void aDeviceThatIsSetUpWhileTheSwitchOpensItEndsUp() {
+    assumeFalse(Rack.KERNEL, "only the user-space datapath writes a device's flags");
+    Vm vm = site.unplugged(database.bind("hv-1"), "hv-1");
+    vm.crash();
+    vm.startNamesake();
+    String add =
+        "ovs-vsctl --no-wait add-port br-int %1$s -- set interface %1$s %2$s"
+            .formatted(vm.device(), labelled(database.label()));
+    site.rack().call("race_to_set_up", "hv-1", vm.device(), List.of(add.split(" ")));
+    database.awaitUp();
+    assertTogether(vm, app);
+
+    vm.onHypervisor("ip link set %s down");
+    site.vm("bank", "later", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT); // The agent has seen that.
+    assertThat(vm.onHypervisor("ip link show %s up")).isBlank();
   }
 
   private Vm runningUnderNova() {
