@@ -126,9 +126,11 @@ class SlowSwitchesTest {
     return unread;
   }
 
-  @Test
-  void afterARestartOfBothReplicasATenantOnEverySwitchGetsItsRulesBeforeTheTablesAreRead() {
-    var bed = new Bed(1, 20, FEW_READS);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterARestartOfBothReplicasATenantOnEverySwitchGetsItsRulesBeforeTheTablesAreRead(
+      boolean fewReads) {
+    var bed = new Bed(1, 20, fewReads ? FEW_READS : LITTLE_MEMORY);
     Predicate<Integer> unread = restartBothReplicas(bed);
     long began = bed.world.nanoTime();
     long group = bed.plug(1, 1, 2);
@@ -138,9 +140,10 @@ class SlowSwitchesTest {
     bed.install(group, 1);
   }
 
-  @Test
-  void afterARestartOfBothReplicasRulesAreWrittenFirstAndAwaitedTablesReadFirst() {
-    var bed = new Bed(1, 20, FEW_READS);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterARestartOfBothReplicasRulesAreWrittenFirstAndAwaitedTablesReadFirst(boolean fewReads) {
+    var bed = new Bed(1, 20, fewReads ? FEW_READS : LITTLE_MEMORY);
     Predicate<Integer> unread = restartBothReplicas(bed);
     long began = bed.world.nanoTime();
     long group = bed.plug(2, 20, 2);
@@ -148,7 +151,9 @@ class SlowSwitchesTest {
     assertThat(unread).accepts(20);
     bed.install(group, 2);
     assertThat(Duration.ofNanos(bed.world.nanoTime() - began)).isLessThan(Duration.ofMillis(1500));
-    assertThat(bed.cloud.liveSwitches()).anyMatch(unread);
+    if (fewReads) { // Otherwise all are summed by now.
+      assertThat(bed.cloud.liveSwitches()).anyMatch(unread);
+    }
     for (int step = 0; step < 100; step++) {
       var listed = bed.status().laggingByKey();
       assertThat(bed.cloud.liveSwitches())
@@ -197,8 +202,12 @@ class SlowSwitchesTest {
   void aLargeTenantsChangeAroundAnOutageHoldsUpNoSmallOne(When large, When small) {
     assertThat(timeToInstall(2, large, small, 25, FEW_READS, true))
         .isLessThan(Duration.ofSeconds(5));
-    Map<String, Long> tuning = large == When.IN_THE_OUTAGE ? LITTLE_MEMORY : FEW_READS;
-    assertThat(timeToInstall(2, large, small, 25, tuning, false)).isLessThan(Duration.ofSeconds(5));
+    assertThat(timeToInstall(2, large, small, 25, LITTLE_MEMORY, false))
+        .isLessThan(Duration.ofSeconds(5));
+    if (large != When.IN_THE_OUTAGE) { // These are summed, which memory does not hold back.
+      assertThat(timeToInstall(2, large, small, 25, FEW_READS, false))
+          .isLessThan(Duration.ofSeconds(5));
+    }
   }
 
   @Test
@@ -311,9 +320,8 @@ class SlowSwitchesTest {
     assertThat(bed.machine(2).rules()).isEmpty();
   }
 
-  /** Memory holds two of the twenty tables for prompt switches, and two for slow ones. */
-  @Test
-  void slowTablesAreReadAFewAtATimeAndKeepNoSoundSwitchEmpty() {
+  /** Twenty switches have tenant 1 and take long to list it. One more has tenant 2. */
+  private static Bed withSlowTables() {
     var bed = new Bed(1, 21, LITTLE_MEMORY);
     for (int key = 1; key <= 21; key++) {
       bed.cloud.ports.put(new Cloud.Slot(key, 1), key <= 20 ? 1 : 2);
@@ -322,6 +330,24 @@ class SlowSwitchesTest {
     bed.commit();
     bed.converge();
     bed.machines.subList(0, 20).forEach(each -> each.dumpsTake(Duration.ofSeconds(2)));
+    return bed;
+  }
+
+  @Test
+  void slowTablesThatAreOnlySummedKeepNoSoundSwitchEmpty() {
+    Bed bed = withSlowTables();
+    bed.hosts.get("chassis-1").kill();
+    bed.start("chassis-0");
+    bed.world.run(Duration.ofSeconds(1));
+    bed.machine(21).restart();
+    assertThat(bed.install(bed.plug(2, 21, 2), 2)).isLessThan(Duration.ofSeconds(1));
+    bed.converge();
+  }
+
+  /** Memory holds two of the twenty tables for prompt switches, and two for slow ones. */
+  @Test
+  void slowTablesAreReadAFewAtATimeAndKeepNoSoundSwitchEmpty() {
+    Bed bed = withSlowTables();
     bed.hosts.get("chassis-0").kill();
     bed.hosts.get("chassis-1").kill();
     bed.cloud.policies.put(1, 1001); // So a sum will not do.
