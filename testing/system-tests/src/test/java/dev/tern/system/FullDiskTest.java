@@ -179,6 +179,7 @@ class FullDiskTest {
           }
           return status().toString().contains("has not finished a write");
         });
+    writeMuch();
   }
 
   /** That it then catches up by itself, with every change, is checked after each test. */

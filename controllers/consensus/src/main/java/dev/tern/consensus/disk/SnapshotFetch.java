@@ -131,6 +131,9 @@ final class SnapshotFetch extends SnapshotCopier {
         each.get();
       }
       check(Path.of(writer.getPath()));
+    } else if (getRaftError() == RaftError.EIO) { // For that, JRaft would stop this member.
+      probe(Path.of(writer.getPath()));
+      setError(RaftError.EAGAIN, "a file of the copy could not be written");
     }
     writer.saveMeta(files.getMeta());
     writer.setError(getCode(), "%s", getErrorMsg());
@@ -150,11 +153,15 @@ final class SnapshotFetch extends SnapshotCopier {
     try {
       SnapshotFile.check(folder, files.getMeta());
     } catch (DamagedException e) {
-      // Throws if the cause is that this member's disk is full.
-      Durable.replace(folder.resolve("probe"), new byte[1]);
+      probe(folder);
       LOG.warn("the copy of the leader's snapshot is of no use: {}", e.getMessage());
       setError(SnapshotFile.UNUSABLE, "the copy is damaged");
     }
+  }
+
+  /** Waits if this member's disk is full, and throws if it is broken. */
+  private static void probe(Path folder) throws IOException {
+    Durable.replace(folder.resolve("probe"), new byte[1]);
   }
 
   private void watch(Session session) {

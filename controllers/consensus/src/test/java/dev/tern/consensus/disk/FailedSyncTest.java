@@ -90,6 +90,58 @@ class FailedSyncTest {
   /** Every sync fails here, so this does not show which of them refused the copy. */
   @Test
   void aFetchedSnapshotThatDidNotReachTheDeviceIsNotTaken() throws Exception {
+    SnapshotCopierOptions options = copying();
+    RaftOptions raft = options.getRaftOptions();
+    var own = new LocalSnapshotStorage(root.resolve("disk/own").toString(), "", raft);
+    own.init(null);
+    try (SnapshotReader offered = leadersSnapshot(raft)) {
+      String uri = offered.generateURIForCopy();
+      failTheDevice();
+      var failing = SnapshotFetch.begin(own, uri, options);
+      failing.join();
+      assertThat(failing.getRaftError()).isEqualTo(RaftError.EIO);
+      assertThat(own.open()).isNull();
+
+      var elsewhere = new LocalSnapshotStorage(root.resolve("well").toString(), "", raft);
+      elsewhere.init(null);
+      var sound = SnapshotFetch.begin(elsewhere, uri, options);
+      sound.join();
+      assertThat(sound.isOk()).as("%s", sound).isTrue();
+    } finally {
+      options.getRaftClientService().shutdown();
+    }
+  }
+
+  /** JRaft stops a member whose copy ends with EIO. */
+  @Test
+  void aCopyThatOnlyFoundNoRoomMayBeTriedAgain() throws Exception {
+    SnapshotCopierOptions options = copying();
+    Shell.run(
+        root,
+        """
+        mkdir small && mount -t tmpfs -o size=1m tmpfs small &&
+        touch small/lock && fallocate -l 896K small/reserve""");
+    try (SnapshotReader offered = leadersSnapshot(options.getRaftOptions())) {
+      var own =
+          new LocalSnapshotStorage(
+              root.resolve("small/own").toString(), "", options.getRaftOptions());
+      own.init(null);
+      String uri = offered.generateURIForCopy();
+      var cramped = SnapshotFetch.begin(own, uri, options);
+      cramped.join();
+      assertThat(cramped.getRaftError()).isEqualTo(RaftError.EAGAIN);
+      assertThat(own.open()).isNull();
+
+      var again = SnapshotFetch.begin(own, uri, options);
+      again.join();
+      assertThat(again.isOk()).as("%s", again).isTrue();
+    } finally {
+      options.getRaftClientService().shutdown();
+      Shell.run(root, "umount -l small");
+    }
+  }
+
+  private static SnapshotCopierOptions copying() {
     NodeOptions node =
         new LinkRpcFactory.Options(
             (_, request, _, callback) ->
@@ -113,27 +165,7 @@ class FailedSyncTest {
           }
         };
     client.init(node);
-    var options = new SnapshotCopierOptions("tern", client, null, node.getRaftOptions(), node);
-    var own =
-        new LocalSnapshotStorage(root.resolve("disk/own").toString(), "", node.getRaftOptions());
-    own.init(null);
-    try (SnapshotReader offered = leadersSnapshot(node.getRaftOptions())) {
-      String uri = offered.generateURIForCopy();
-      failTheDevice();
-      var failing = SnapshotFetch.begin(own, uri, options);
-      failing.join();
-      assertThat(failing.getRaftError()).isEqualTo(RaftError.EIO);
-      assertThat(own.open()).isNull();
-
-      var elsewhere =
-          new LocalSnapshotStorage(root.resolve("well").toString(), "", node.getRaftOptions());
-      elsewhere.init(null);
-      var sound = SnapshotFetch.begin(elsewhere, uri, options);
-      sound.join();
-      assertThat(sound.isOk()).as("%s", sound).isTrue();
-    } finally {
-      client.shutdown();
-    }
+    return new SnapshotCopierOptions("tern", client, null, node.getRaftOptions(), node);
   }
 
   private SnapshotReader leadersSnapshot(RaftOptions options) throws IOException {
