@@ -28,13 +28,19 @@ Only the last was built.
 ## Limits
 
 - Space that is freed can go to whoever is filling the disk, and on ext4 to the share that is kept for root. File systems that compress or copy on write may hold nothing for the reserve. The member then waits.
-- The copy of a leader's snapshot does not draw on the reserve, so a full member that needs one waits for room.
+- The copy of a leader's snapshot does not draw on the reserve as it is written. So a full member that needs one waits for room, or [tries again](bugs/full-disk-stops-a-copying-member.md).
 - A file system that reports a lack of room only at the sync, as NFS does, still stops the controller.
 - A folder's first start with this release needs room, since it has no reserve yet.
 
 ## Tests
 
 `FullDiskTest` gives each controller a disk of 64 MB. It replaces `InputFaultsTest.aFullDiskStopsThatControllerOnly`, which demanded the exit.
+
+`aMemberWithNoReserveLeftWaitsForRoom` failed once, and was then changed to write only while its member is level. A second reader checked that.
+
+- **The first form asked for too much.** A member that falls far behind waits for a snapshot, and so never hangs in an append. That form passed 5 runs of 5 for the reader, but it is a race and no bug, so it was not put back.
+- **The second form was less strict.** Once the member hung, nothing more was written. It now writes 50 more changes then.
+- **`soDoesOneThatNeedsASnapshot` covers the rest,** though it does not check that a snapshot was needed. It failed for the reader, on [a real bug](bugs/full-disk-stops-a-copying-member.md).
 
 Three stories were also played once each on nine controllers in three zones, on four cores, with clients that wait for `installed`. No acknowledged change was lost, and no controller exited.
 

@@ -103,6 +103,19 @@ On the quiet one the nodes have loaded after 3 s, and the reading takes 5 more o
 From the first second to the last of the large backlog, the controllers' 19 cores are full. The compilers take a third, mostly for the input layer.
 A fifth to a third of the 200s answer copies, which the generator sends after a second without an answer. On starved cores, the last 4 s were two wide tenants' changes, which admission holds back by design.
 
+## The tests that changed
+
+Sums need no memory, so `SlowSwitchesTest` got other workloads to keep its reads slow. A second reader ran its 17 cases of 0.7.0 on the new code. No time limit had been raised, and none of them failed on one.
+
+| Old case | On the new code | Verdict |
+| --- | --- | --- |
+| `norIsItLateItself` | Still an expected failure | As strict: it stands unchanged as `notEvenIfItsTablesMustBeCompared` |
+| Two of `aLargeTenantsChange…`, and `…ATenantOnEverySwitch…` | Pass | Their workloads had been dropped, and are back beside the new ones |
+| `…RulesAreWrittenFirst…` and `slowTablesAreRead…` | Keep their limits, and then fail since no table is left unread | Back beside the new ones, without that one demand |
+| `tablesThatWereOnlyOutOfSight…` | Cannot begin, since every table has been read | As strict for summed tables, and it now checks that over 100 are left |
+
+The new forms of `…RulesAreWrittenFirst…` and `tablesThatWereOnlyOutOfSight…` show the order of reads only for summed tables. For compared ones it rests on `aLargeTenantsChange…`.
+
 ## Wrong guesses
 
 - That memory was what held a real giant's reads back, as it does in the simulation. At the real size it allowed more reads than the places did, and the cost was in each rule.

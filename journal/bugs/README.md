@@ -244,6 +244,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [full-connection-table-stays-full](full-connection-table-stays-full.md): A guest that filled the connection table shut other tenants out for days
 - [full-disk-export-succeeds](full-disk-export-succeeds.md): Half an export, or a rotation that lost its new token, exited with 0
 - [full-disk-names-no-folder](full-disk-names-no-folder.md): A member that a full disk stops does not always name its folder
+- [full-disk-stops-a-copying-member](full-disk-stops-a-copying-member.md): An input controller exited if its disk filled while it copied a snapshot
 - [full-disk-stops-an-input-controller](full-disk-stops-an-input-controller.md): An input controller exited on a full disk, and could not start again
 - [full-log-pipe-blocks-exit](full-log-pipe-blocks-exit.md): A controller that runs out of memory does not exit while nobody reads its output
 - [full-tenant-cannot-delete-by-file](full-tenant-cannot-delete-by-file.md): A tenant whose kept answers were full could not delete by file

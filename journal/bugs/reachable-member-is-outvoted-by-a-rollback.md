@@ -44,4 +44,6 @@ A resumed leader ignored a hello of a later term, and could commit with the thir
 
 **Tests.** In `WitnessedTest`: `withNoWitnessTheMemberWithTheChangeIsEnough`, `theMemberWithTheChangeIsWaitedForUntilItHasHeardAWitness`, `overNewLinksASilentMemberIsGivenTimeToShowItsLog` and `aBetterLogThatCannotWinBlocksNoElectionForGood`.
 The last was the expected failure, with a rebooted member. It asked for both an election within a minute and the change, and now has a hung member and asks for the election. `ForkedLogTest.aResumedLeadersLongerLogDoesNotWinAgainstAMemberInReach`.
+A second reader compared the two forms, by reading. The old workload lives on in `theMemberWithTheChangeIsWaitedForUntilItHasHeardAWitness`, which is **stricter about the change, and weaker about time**: no test now demands an election while a rebooted member has the better log and nobody reaches a witness.
+That wait has no end by design, and changes cannot even be saved during it. So the old form can neither pass nor stand as an expected failure. It asked for more than the guarantees, which let a failure cost time but no saved change.
 `tools/mutants 1 giving-way-to-a-better-log waiting-for-a-rebooted-better-log calling-the-roll minding-forgotten-entries`.
