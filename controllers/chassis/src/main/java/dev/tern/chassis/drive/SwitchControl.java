@@ -1,7 +1,5 @@
 package dev.tern.chassis.drive;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.tern.chassis.seat.Sighting;
 import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Session;
@@ -40,9 +38,6 @@ final class SwitchControl implements Session.Listener {
 
   private static final Logger LOG = LoggerFactory.getLogger(SwitchControl.class);
 
-  /** A switch that is out of reach for this long, with no monitor in place, is read afresh. */
-  private static final long BLIND_NANOS = SECONDS.toNanos(1);
-
   /** A switch with so many rules to write is slow by its own tenants' doing. */
   private static final int HEAVY_RULES = 1000;
 
@@ -63,6 +58,7 @@ final class SwitchControl implements Session.Listener {
   final SeatKeeper seats;
   final Diagnosis diagnosis;
   final Silence silence;
+  private final TwinReview twinReview;
 
   SwitchPut record;
 
@@ -85,7 +81,6 @@ final class SwitchControl implements Session.Listener {
   private boolean toDecide;
   private boolean toTick;
   private boolean toReport;
-  private long inSightAt;
   private int ticksRested;
 
   /** The running job will end with the version that it read or wrote, which is no longer there. */
@@ -106,6 +101,7 @@ final class SwitchControl implements Session.Listener {
     seats = new SeatKeeper(this);
     diagnosis = new Diagnosis(this);
     silence = new Silence(this);
+    twinReview = new TwinReview(this);
   }
 
   /** The group that the switch's table stands for. */
@@ -139,7 +135,7 @@ final class SwitchControl implements Session.Listener {
   }
 
   /** The twin may have more luck with the question. */
-  private boolean waitsForLeader() {
+  boolean waitsForLeader() {
     return ((floor.open() || !driver.mayWrite) && driver.leaderless)
         || historyCheck.overdue(driver.now);
   }
@@ -547,9 +543,7 @@ final class SwitchControl implements Session.Listener {
   }
 
   private Mode decideAfresh() {
-    reviewDuty();
-    reviewTrust();
-    reviewDoubt();
+    twinReview.review();
     Version held = ours();
     if (held != null && trust.vouches() && !backlog.allConfirmed()) {
       backlog.confirm(Math.min(held.group(), head()));
@@ -562,81 +556,12 @@ final class SwitchControl implements Session.Listener {
     } else if (dialer.active()) {
       hangUp();
     }
-    tell(cover());
+    tell(twinReview.cover());
     seats.review();
     if (backlog.lacksChanged() || diagnosis.changed()) {
       needReport();
     }
     return modeNow();
-  }
-
-  private void reviewDuty() {
-    boolean drove = duty.driving();
-    boolean planned = duty.twinsCover(partition.twin).vouches();
-    duty.review(
-        session != null && !silence.stalled() && !waitsForLeader(),
-        partition.twin,
-        backlog,
-        driver);
-    if (duty.driving() != drove) {
-      author = VersionAuthor.UNKNOWN; // The twin has written since, or will.
-      jobs.changedHands(planned);
-      LaggingSwitch twins = duty.twinsEntry();
-      if (duty.driving() && twins != null && !twins.spoiled().isEmpty()) {
-        trust.foundWrong();
-      }
-    }
-  }
-
-  private void reviewTrust() {
-    TwinSwitchState twins = duty.twinsCover(partition.twin);
-    boolean answers = session != null && !silence.stalled();
-    if (session != null && monitor.wanted()) {
-      if (author.anotherRelease() && jobs.idle()) {
-        monitor.stop(session, null);
-      } else if (!duty.driving() && answers && twins.vouches() && !jobs.justWroteMuch()) {
-        boolean right = trust.checked() || monitor.overlapped(twins);
-        monitor.stop(session, monitor.inPlace() && right ? twins : null);
-        needTicks();
-      }
-    }
-    if (monitor.inPlace() || answers) {
-      inSightAt = driver.now;
-    } else if (driver.now - inSightAt > BLIND_NANOS) {
-      trust.lostSight();
-    }
-    boolean vouched = twins.vouches() && session != null;
-    if (duty.driving() || monitor.wanted()) {
-      if (vouched && !trust.vouches() && !trust.wrong()) {
-        trust.leftToOthers(true);
-      }
-    } else if (twins.serves()) {
-      trust.leftToOthers(vouched);
-      if (vouched) {
-        floor.forgetSeal();
-      }
-    }
-  }
-
-  /** A table that the twin has listed stays listed when it changes hands, or the twin dies. */
-  private void reviewDoubt() {
-    LaggingSwitch twins = duty.twinsEntry();
-    if (trust.checked()) {
-      trust.doubted(false);
-    } else if (twins != null && twins.condition() != LaggingSwitch.Condition.SOUND) {
-      trust.doubted(trust.doubted() || twins.driven());
-    } else if (!duty.driving() && duty.twinsCover(partition.twin).vouches()) {
-      trust.doubted(false);
-    }
-  }
-
-  private TwinSwitchState cover() {
-    if (!duty.driving() || session == null || waitsForLeader()) {
-      return duty.cover().drives() ? TwinSwitchState.NONE : duty.cover();
-    } else if (silence.stalled()) {
-      return TwinSwitchState.STALLED;
-    }
-    return trust.vouches() && monitor.inPlace() ? monitor.vouching() : TwinSwitchState.SERVES;
   }
 
   private void tell(TwinSwitchState cover) {
