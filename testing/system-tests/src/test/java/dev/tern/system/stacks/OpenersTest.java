@@ -396,6 +396,19 @@ class OpenersTest extends AtAGateway {
         () -> assertThat(client.overheard()).anyMatch(frame -> Frames.hasProtocol(frame, ICMP)));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"hv-0", "hv-2"})
+  @KnownBug("new-syn-is-refused-by-a-contested-entry")
+  void aClientCallsAgainFromThePortNumberOfAForgottenConnection(String host) {
+    Vm client = silent("client", "10.0.1.2", "hv-0");
+    client.port().patch("'filtered':false");
+    Vm server = silent("server", "10.0.1.3", host, ALL_IN, ALL_OUT);
+    Talk talk = opened(client, server, "10.0.1.3");
+    forget("hv-0", host);
+    assertThat(talk.asks().arrives(1)).isTrue();
+    KnownBugs.demand(() -> assertThat(talk.asks().segmentPasses(Frames.SYN, 0, 0)).isTrue());
+  }
+
   private static Talk opened(Vm client, Vm server, String address) {
     End near = client.port().end(45000);
     var far = new End(server.port().mac(), address, 80);
