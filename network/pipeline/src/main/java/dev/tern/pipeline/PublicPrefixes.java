@@ -3,6 +3,7 @@ package dev.tern.pipeline;
 import static dev.tern.openflow.MatchField.IPV6_DST;
 import static dev.tern.openflow.MatchField.IPV6_SRC;
 import static dev.tern.openflow.MatchField.ND_TARGET;
+import static dev.tern.pipeline.Translations.NOTE_INSIDE_OPENER;
 import static dev.tern.pipeline.Translations.NOTE_OPENING;
 import static dev.tern.pipeline.Translations.NOTE_OUTSIDE_OPENER;
 import static dev.tern.pipeline.Translations.NOTE_SENDER;
@@ -33,6 +34,7 @@ import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.Twins;
 import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
 import java.util.ArrayList;
@@ -142,6 +144,10 @@ final class PublicPrefixes {
     Action same = Register.DIFFERENT.set(0);
     Action either = VouchedRole.EITHER.make();
     Action own = Tracking.note(NOTE_SENDER);
+    Action ownAndOpened =
+        Tracking.byCopy(
+            Action.commit(
+                Register.ZONE.slice(), Action.Ct.NO_TABLE, NOTE_SENDER, NOTE_INSIDE_OPENER));
     Action renew =
         Tracking.byCopy(
             new Action.Ct(
@@ -152,6 +158,12 @@ final class PublicPrefixes {
                 Action.Ct.NO_TABLE,
                 List.of(Action.set(MatchField.CT_MARK, 0), NOTE_OPENING, NOTE_SENDER)));
     return List.of(
+        // The user-space tracker would take a fragment's second copy for a duplicate.
+        Table.TRANSLATED.rule(
+            priority + 3,
+            unowned.and(Twins.twin(Translations.TEACHING_FRAGMENT)),
+            List.of(ownAndOpened, either, Register.NOTED.set(1)),
+            again),
         Table.TRANSLATED.rule(priority + 2, unowned.and(opens), List.of(own), again),
         Table.TRANSLATED.rule(priority + 1, unowned, again),
         // An appliance may send one about another's flow.

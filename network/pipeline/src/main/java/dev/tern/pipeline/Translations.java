@@ -59,8 +59,14 @@ final class Translations {
   private static final Match IN = IP.and(LEAVING.is(0));
   private static final Match OUT = IP.and(LEAVING.is(1));
   static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
+  static final Action NOTE_INSIDE_OPENER = Action.set(OPENED_INSIDE, 1);
   static final Action NOTE_OPENING = Action.move(Register.OPENING.slice(), OPENING);
   static final Action NOTE_SENDER = Action.move(IDENTITY.slice(), Tracking.LABEL);
+
+  /** Its sender's switch knows that it is the opener's, and the entry has yet to learn so. */
+  static final Match TEACHING_FRAGMENT =
+      firstAnswer(
+          OUT.with(Fragment.YES).and(VouchedRole.OPENER.made()).with(VouchedRole.SURE_OPENER, 1));
 
   /** Anybody on the way may send these about a connection, so they leave its entry as it is. */
   private static final List<Integer> ICMP_ERRORS = List.of(3, 4, 5, 11, 12);
@@ -166,15 +172,12 @@ final class Translations {
    * tracker has it back to front.
    */
   private static List<Rule> firstAnswers() {
-    Match whole = OUT.with(Fragment.NO);
-    Match opener = VouchedRole.OPENER.made();
-    Match fragment = OUT.with(Fragment.YES).and(opener).with(VouchedRole.SURE_OPENER, 1);
-
+    Match whole = firstAnswer(OUT.with(Fragment.NO));
     return List.of(
         noting(whole.and(VouchedRole.EITHER.made()).with(ANSWERED, 0), note(OPENED_OUTSIDE)),
-        noting(whole.and(opener), note(OPENED_INSIDE)),
-        noting(fragment, Tracking.noteByFragment(Action.set(OPENED_INSIDE, 1))),
-        noting(Twins.twin(fragment), note(OPENED_INSIDE)));
+        noting(whole.and(VouchedRole.OPENER.made()), note(OPENED_INSIDE)),
+        noting(TEACHING_FRAGMENT, Tracking.noteByFragment(NOTE_INSIDE_OPENER)),
+        noting(Twins.twin(TEACHING_FRAGMENT), note(OPENED_INSIDE)));
   }
 
   /**
@@ -232,14 +235,18 @@ final class Translations {
         Table.TRANSLATED.call());
   }
 
+  private static Match firstAnswer(Match match) {
+    return match
+        .and(Register.NOTED.is(0))
+        .withCtState(CtState.REPLY, CtState.RELATED)
+        .with(OPENED_INSIDE, 0)
+        .with(OPENED_OUTSIDE, 0);
+  }
+
   private static Rule noting(Match match, Action note) {
     return Table.TRANSLATED.rule(
         REFUSAL_PRIORITY,
-        match
-            .and(Register.NOTED.is(0))
-            .withCtState(CtState.REPLY, CtState.RELATED)
-            .with(OPENED_INSIDE, 0)
-            .with(OPENED_OUTSIDE, 0),
+        match,
         note,
         Register.NOTED.set(1),
         VouchedRole.EITHER.make(),

@@ -157,7 +157,7 @@ final class Pins {
             Steps.of(List.of(PIN.copyFrom(ANSWERED_BY)), BalancerMacs.UNTAG.toArray(Action[]::new)),
             Table.DEPART.call()),
         Table.TRANSLATED.rule(
-            8,
+            9,
             Register.LEAVING.is(1).with(flagOf(PIN.slice()), 1),
             LEFT.set(0),
             RIGHT.set(0),

@@ -59,6 +59,16 @@ record Frames6(String fromMac, String fromIp, String toMac, String toIp) {
     return frame(44, "%02x00000000000001".formatted(protocol) + sealed(protocol, message));
   }
 
+  /** The message must have over 1,280 bytes. */
+  byte[][] twoFragments(int protocol, String message) {
+    String data = sealed(protocol, message);
+    String header = "%02x00%04x00000001";
+    return new byte[][] {
+      frame(44, header.formatted(protocol, 1) + data.substring(0, 2560)),
+      frame(44, header.formatted(protocol, 1280) + data.substring(2560))
+    };
+  }
+
   /** UDP in two fragments, with destination options behind the fragment header or before it. */
   byte[][] fragmentsWithOptions(boolean behind, int id, String end) {
     String udp = "13881388%04xSSSS".formatted(1400 + end.length() / 2) + "00".repeat(1392) + end;

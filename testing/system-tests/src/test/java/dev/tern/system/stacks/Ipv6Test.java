@@ -379,6 +379,33 @@ class Ipv6Test extends AtAGateway {
   }
 
   @Test
+  void aGatewayThatHasForgottenLearnsFromFragmentsWhichTenantsGuestIsTheOpener() {
+    site.tenant("blue");
+    outside.connect("blue", "203.0.113.21");
+    site.install(
+        "{'op':'patch','kind':'subnet','tenant':'blue','name':'a','cidr6':'2001:db8:100:c::/64'}");
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", OUT6);
+    Vm server = site.vm("blue", "server", "10.0.1.2", "hv-2", IN6);
+    var forth = new Frames6(client.port().mac(), ip(client), GATEWAY_MAC, ip(server));
+    byte[] answer =
+        new Frames6(server.port().mac(), ip(server), GATEWAY_MAC, ip(client))
+            .plain(UDP, "00350009000cSSSS" + SIGN);
+    awaitPassing(client::inject, server.device(), forth.plain(UDP, "00090035000cSSSS" + SIGN));
+    awaitPassing(server::inject, client.device(), answer);
+
+    forget(outside.gateway());
+    awaitPassing(server::inject, client.device(), answer);
+    client.inject(forth.twoFragments(UDP, "00090035057cSSSS" + "00".repeat(1392) + "600e600e"));
+    heardUntil(server, "600e600e");
+    forget("hv-0");
+    awaitPassing(server::inject, client.device(), answer);
+
+    client.port().allow(IN6);
+    server.inject(answer);
+    assertThat(hasHeardTheSign(client.device())).as("with the egress rule revoked").isFalse();
+  }
+
+  @Test
   void theOutsideFollowsAStaticRouteToARangeOfThePrefix() {
     Vm box = guest("box", "10.0.1.2", "hv-0", IN6, OUT6);
     String range = A + "aaaa::/80";
