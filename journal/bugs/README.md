@@ -11,7 +11,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [atomic-fragment-is-lost-at-a-balancer](atomic-fragment-is-lost-at-a-balancer.md): On the user-space datapath, a whole IPv6 datagram with a fragment header is lost at a balancer
 - [call-through-a-migrating-appliance-is-contested](call-through-a-migrating-appliance-is-contested.md): A TCP connection that is opened through a migrating appliance needs the rules of both directions
 - [deferred-change-is-refused-late](deferred-change-is-refused-late.md): In an overload, a few refusals take up to 4.5 s
-- [routed-call-waits-for-a-migration](routed-call-waits-for-a-migration.md): A machine's call through a router waits for its guest's migration to end
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
 - [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can refuse some for over 10 s
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
@@ -615,6 +614,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [revoked-token-hides-saved-change](revoked-token-hides-saved-change.md): A command called a saved change refused, if its token was revoked meanwhile
 - [revoked-token-issues-another](revoked-token-issues-another.md): A revoked operator token issued a new one, and took a backup, at a follower that had been paused
 - [rotate-leaves-old-tokens](rotate-leaves-old-tokens.md): One lost answer stopped `tern token rotate` with old tokens alive
+- [routed-call-waits-for-a-migration](routed-call-waits-for-a-migration.md): A machine's call through a router waited for its guest's migration to end
 - [rules-8-read-as-another-cluster](rules-8-read-as-another-cluster.md): Rules 8 read as another cluster's rules 4
 - [running-port-deleted-without-force](running-port-deleted-without-force.md): Deleting or patching a running port by name cut its guest off, with only a warning
 - [same-ping-id-shut-out-by-source-nat](same-ping-id-shut-out-by-source-nat.md): Of two guests that pinged one host with one id, the second got no answer
@@ -624,6 +624,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [scattered-late-changes-told-twice](scattered-late-changes-told-twice.md): With very many second events owed, the feed told some changes as installed twice
 - [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On the user-space datapath, a peer reached all of a guest's SCTP, DCCP and UDP-Lite ports
 - [seat-release-hides-departure](seat-release-hides-departure.md): One tenant's release on a switch hid another's, and a deletion was called installed
+- [second-copy-of-a-fragment-teaches-nothing](second-copy-of-a-fragment-teaches-nothing.md): Between two tenants' IPv6 prefixes, a new gateway learnt no opener from fragments
 - [second-event-waits-for-unrelated-switch](second-event-waits-for-unrelated-switch.md): An installed change got no second event while an unrelated switch was dead
 - [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of tenants held up, a second event could wait for another tenant's switch
 - [second-interface-takes-label-after-restart](second-interface-takes-label-after-restart.md): After a restart of Open vSwitch, a second interface took a running guest's port

@@ -25,6 +25,8 @@ import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.Twins;
+import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
@@ -76,7 +78,26 @@ record ProviderRouter(Subnet subnet, Port.Binding at) {
         UniversalRule.shared(subnet.tenant(), toTheOutside),
         Switching.located(
             subnet.tenant(), 0, Switching.to(subnet.network(), mac()), at, atTheGateway),
-        UniversalRule.shared(subnet.tenant(), fromOutside));
+        UniversalRule.shared(subnet.tenant(), fromOutside),
+        answeringOnArrival(Packets.TCP_SYN_ACK),
+        answeringOnArrival(Twins.twin(Packets.TCP_SYN_ACK)));
+  }
+
+  /**
+   * A {@link Migration}'s destination has not stored the SYN, and no machine can vouch for it. The
+   * gateway cannot tell that the sender is arriving, so the sender's switch withdraws the claim.
+   */
+  private UniversalRule answeringOnArrival(Match synAck) {
+    return UniversalRule.shared(
+        subnet.tenant(),
+        Table.LOCATE.rule(
+            1,
+            Switching.to(subnet.network(), mac())
+                .and(synAck)
+                .and(Register.ARRIVING.is(1))
+                .and(VouchedRole.UNPROVEN_REPLY.made()),
+            VouchedRole.EITHER.make(),
+            Table.LOCATE.call()));
   }
 
   List<Rule> local() {

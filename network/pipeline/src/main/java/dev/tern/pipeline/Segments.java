@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  */
 final class Segments {
   /** Of a subnet, with those of its {@link ProviderRouter}. */
-  static final int MOST_SHARED = 5;
+  static final int MOST_SHARED = 7;
 
   /** In {@link Table#TO_SEGMENT}, above the rules that send a packet. */
   static final int BARRED_PRIORITY = 3;

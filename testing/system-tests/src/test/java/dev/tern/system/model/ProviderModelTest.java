@@ -12,8 +12,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * As {@link PacketModelTest}, with half of the guests on provider networks. It takes as long again,
- * so it runs only if {@code -Dtern.seed} is given.
+ * As {@link PacketModelTest}, with half of the guests on provider networks. Only this test combines
+ * those networks with migrations, restarts and switches that lag, and it has found faults that
+ * {@code ProviderNetworkTest} missed.
+ *
+ * <p>It is off unless {@code -Dtern.seed} is given, since it would double the time of the longest
+ * forwarding test. Turn it on after a change to the rules for provider networks or connections, and
+ * before a release. See {@code journal/provider-networks.md}, under "Tests".
  */
 @EnabledIfSystemProperty(named = "tern.seed", matches = ".+")
 @RealStacks

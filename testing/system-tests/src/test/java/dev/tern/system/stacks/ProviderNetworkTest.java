@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -444,6 +445,21 @@ class ProviderNetworkTest {
         .filteredOn(frame -> frame.startsWith("0800", 24))
         .map(frame -> frame.substring(46, 48))
         .containsOnly("01");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hv-0, hv-2", "hv-2, hv-1"})
+  void aMachineCallsThroughARouterAGuestThatHasJustMoved(String source, String destination) {
+    provide("flat", null);
+    attachRouter();
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.2.2", ALL_IN).bind(source));
+    site.shell("flat", "ip route replace 10.0.2.0/24 via 10.0.1.254");
+    vm.port().patch("'migrating_to':'%s'".formatted(destination));
+    vm.prepare(destination);
+    vm.switchOver();
+
+    assertThat(connect("flat", NEAR, vm.device(), "10.0.2.2", 22).orElseThrow().ways())
+        .allMatch(way -> way.carries(10_000));
   }
 
   @Test
