@@ -265,6 +265,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [group-is-read-without-barrier](group-is-read-without-barrier.md): A member with no majority told how a group stands from its old state
 - [growth-leaves-no-receipt](growth-leaves-no-receipt.md): A change of members leaves no receipt
 - [guarded-comparison-deletes](guarded-comparison-deletes.md): A comparison that said it deleted nothing deleted a router and a group
+- [guests-benchmark-ends-its-record-early](guests-benchmark-ends-its-record-early.md): `tern bench --guests` failed its own check
 - [hairpin-from-service-port-goes-dark](hairpin-from-service-port-goes-dark.md): A member that called its UDP balancer from the service's port went dark
 - [half-cut-shard-gets-all-refused](half-cut-shard-gets-all-refused.md): A chassis shard whose only logical controller is cut off gets every tenant refused
 - [half-made-feeder-stays](half-made-feeder-stays.md): A feeder that an agent left half made stays for ever if the agent's files are lost

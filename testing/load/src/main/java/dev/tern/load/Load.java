@@ -169,6 +169,9 @@ public final class Load implements AutoCloseable {
    * @return false if the wait ran out; the checker then names the switches that are behind
    */
   public boolean settle(Duration patience) {
+    if (options.guests) {
+      awaitMigrations(patience);
+    }
     boolean installed = awaitInstalled(patience);
     follower.interrupt();
     await(following, () -> {});
@@ -192,6 +195,25 @@ public final class Load implements AutoCloseable {
       following.complete(null);
     } catch (RuntimeException e) {
       following.completeExceptionally(e);
+    }
+  }
+
+  /** The cluster ends each migration by a change of its own, which belongs in the record. */
+  private void awaitMigrations(Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    for (String source : switches) {
+      while (System.nanoTime() - deadline < 0 && mayStillRelay(source)) {
+        Pause.sleep(Duration.ofMillis(100));
+      }
+    }
+  }
+
+  private boolean mayStillRelay(String source) {
+    String left = "/v1/resources?kind=port&limit=1&migrated_from=" + TernClient.escape(source);
+    try {
+      return !client.get(left).path("items").isEmpty();
+    } catch (UnavailableException _) {
+      return true;
     }
   }
 

@@ -53,6 +53,14 @@ class BenchTest {
   }
 
   @Test
+  void theRecordHasTheClustersOwnEndsOfTheLastMigrations() {
+    JsonNode report =
+        bench("--duration=2s", "--rate=100", "--guests", "--logical=1", "--chassis=1");
+
+    assertThat(report.at("/check/install/count").asLong()).isPositive();
+  }
+
+  @Test
   void restartingEveryControllerOverTlsRewritesNoRule() {
     JsonNode report =
         bench(
