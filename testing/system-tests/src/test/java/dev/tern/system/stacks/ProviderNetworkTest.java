@@ -28,7 +28,9 @@ import tools.jackson.databind.JsonNode;
 /**
  * Physical segments with uplinks on hv-1 and hv-2. Each has one machine, which is also its router.
  * The machine flat sends frames to its uplink as they are. The machine lab is on VLAN 100, behind a
- * second bridge that stands for a physical switch.
+ * second bridge that stands for a physical switch. That one only tags, and the bridge between the
+ * hosts learns: a test's guest, unlike a real one, still sends from its source just after it has
+ * announced itself at its destination.
  */
 @RealStacks
 class ProviderNetworkTest {
@@ -62,7 +64,7 @@ class ProviderNetworkTest {
           ip link add trunk up type veth peer trunk-end
           ip link set trunk-end up
           ovs-vsctl add-br br-rack -- set bridge br-rack datapath_type="$(ovs-vsctl get bridge br-int datapath_type)" \\
-            -- add-port br-rack trunk-end trunks=100 -- add-port br-rack lab tag=100
+            flood_vlans=100 -- add-port br-rack trunk-end trunks=100 -- add-port br-rack lab tag=100
           ovs-vsctl add-port br-int flat -- set interface flat %s
           ovs-vsctl add-port br-int trunk -- set interface trunk %s"""
               .formatted(Fabric.labelled("uplink/flat"), Fabric.labelled("uplink/lab")));
