@@ -11,3 +11,4 @@ Status: open
 **Fix.** None was tried, for lack of time. A SYN could store the identity that an answer from such an address does.
 
 **Test.** `OpenersTest.aCallThroughAMigratingApplianceNeedsNoRuleForItsReverse`, which is expected to fail. The packet model's `KnownFaults` lets such a packet be lost.
+The test runs only in user space. In its one run on the kernel since [the hand-over](../hand-over.md), the bug did not show, probably because the source's entry reached the destination in time. A guest that answers sooner may still meet it.

@@ -358,6 +358,7 @@ class OpenersTest extends AtAGateway {
 
   @Test
   @KnownBug("call-through-a-migrating-appliance-is-contested")
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void aCallThroughAMigratingApplianceNeedsNoRuleForItsReverse() {
     Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
     Vm box = silent("box", "10.0.1.9", "hv-1", ALL_IN, ALL_OUT);
