@@ -56,7 +56,9 @@ class NeutronServer:
             command = *python('neutron.cmd.eventlet.server', first=sabotage), '--config-file', self.settings
         else:
             workers, = importlib.metadata.entry_points(name='neutron-periodic-workers')
-            setup = f'import neutron.wsgi\n{sabotage}\nfrom neutron.wsgi.api import application'
+            # Neutron loads its policies at a process's first request, and meanwhile its other threads answer 403.
+            setup = (f'import neutron.wsgi\n{sabotage}\nfrom neutron.wsgi.api import application\n'
+                     'from neutron import policy; policy.init()')
             command = together(uwsgi(f':{self.port}', setup, processes=2),
                                (*python(workers.module, workers.attr, sabotage), '--config-file', self.settings))
         # Neutron keeps the time of its start in a temporary file, named by a process id that the next start has too.

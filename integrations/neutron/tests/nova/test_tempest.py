@@ -102,14 +102,17 @@ class TempestTest(NovaTest):
         self.judge('neutron_tempest_plugin', PLUGIN, passes=28)
 
     def test_scenarios_notice_if_nothing_is_filtered(self):
+        # test_port_update_new_security_group cannot notice: it takes a guest that is still booting for a shut one.
         self.neutron.kill()
         self.addCleanup(self.neutron.start)
         self.neutron.start(sabotage=NO_FILTERING)
         self.addCleanup(self.neutron.kill)
         for package, tests in {
-            'tempest': ['test_cross_tenant_traffic', 'test_port_update_new_security_group'],
+            'tempest': ['test_cross_tenant_traffic'],
             'neutron_tempest_plugin': ['test_default_sec_grp_scenarios', 'test_ip_prefix_negative',
-                                       'test_remove_sec_grp_from_active_vm'],
+                                       'test_remove_sec_grp_from_active_vm', r'test_remote_group\b'],
         }.items():
             results = self.scenarios(package, '|'.join(tests))
             self.assertEqual(['FAILED'] * len(tests), [result for _, result, _ in results])
+            for name, _, output in results:
+                self.assertRegex(output, r'in (ping_ip_address|check_remote_connectivity)\n', f'{name} pinged')
