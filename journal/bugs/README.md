@@ -88,6 +88,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [any-exception-stops-every-member](any-exception-stops-every-member.md): Any exception in the state machine stopped every input controller, and again at each restart
 - [appliance-declines-its-own-lease](appliance-declines-its-own-lease.md): An appliance declined every lease
 - [appliance-icmp-error-stalls-nat-download](appliance-icmp-error-stalls-nat-download.md): An appliance's ICMP errors stalled a download, and never reached a client
+- [archive-lacks-the-readmes-command](archive-lacks-the-readmes-command.md): The release archive lacked the `./tern` of its own README
 - [arriving-server-never-learns-its-connections](arriving-server-never-learns-its-connections.md): A failover in the middle of a live migration stalled a server's connections
 - [attach-again-cuts-switch-off](attach-again-cuts-switch-off.md): Running `tern-attach` again left a hypervisor with no listener
 - [attach-replace-leaves-bridge-unusable](attach-replace-leaves-bridge-unusable.md): `tern-attach --replace` succeeded, and the switch never got a rule
