@@ -142,7 +142,6 @@ upgrade() {
   for each in $(nodes .inputs); do upgrade_input "$each"; done
   for each in $(hosts); do unpack_beside "$each"; done
   resize
-  upgrade_agent
   installed=$archive
   level=$(sed -nE 's/.*\*\*feature level\*\* rises from [0-9]+ to ([0-9]+)\..*/\1/p' release/docs/operations.md)
   within says "$(nodes .inputs | head -1)" "\"feature_level\":${level:?the manual names no feature level},"
