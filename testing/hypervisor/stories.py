@@ -243,10 +243,12 @@ def works_afterwards(host, shop):
 
 
 @story
-def upgrade(host, interrupted=False):
+def upgrade(host, interrupted=False, balanced=False):
     """From the release in --start to this one, by the changelog's steps, on four busy switches with connections open."""
     has_agent = os.path.exists(host.release + "/bin/tern-agent")
     shop = Tenant(host, way_out=has_agent)
+    if balanced:
+        shop.add_balancer_and_ipv6()
     host.change({"kind": "security_group", "tenant": "bank", "name": "egress", "rules": []},
                 {"op": "patch", "kind": "port", "tenant": "bank", "name": host.app.name, "security_groups": ["g", "egress"]})
 
@@ -259,8 +261,9 @@ def upgrade(host, interrupted=False):
                 interrupt_upgrade(host)
             host.tern("upgrade")
             host.running()
-            host.attach()
-            host.running()
+            if not balanced:
+                host.attach()
+                host.running()
         left = sh("ovs-vsctl get-manager; pgrep -fa 'tern-(guard|upkeep) '", check=False)
         calm = host.until(lambda: not host.troubles(), 10) is not None
         right = ("Run this again" in first) != has_agent and not left and host.up(guest) and calm and not losses
@@ -275,6 +278,12 @@ def upgrade(host, interrupted=False):
 def upgrade_killed(host):
     """The same, with kills as the new tier takes over. The upgrade is then run again."""
     return upgrade(host, interrupted=True)
+
+
+@story
+def upgrade_balanced(host: Host) -> tuple[bool, str]:
+    """The upgrade, with connections through a load balancer and over IPv6 too, and with tern-attach run only once."""
+    return upgrade(host, balanced=True)
 
 
 def cpu_seconds(pid):

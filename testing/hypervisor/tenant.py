@@ -5,6 +5,7 @@ import ctypes
 import datetime
 import json
 import os
+import select
 import socket
 import struct
 import threading
@@ -54,11 +55,11 @@ class Stack:
                  f"address add {ip}/24 dev {self.name}\nroute add default via {gateway}\n")
         return self
 
-    def socket(self, kind):
+    def socket(self, kind, family=socket.AF_INET):
         enter = ctypes.CDLL(None).setns
         with open("/proc/thread-self/ns/net") as home, open("/run/netns/" + self.name) as inside:
             assert enter(inside.fileno(), _NETWORK_NAMESPACE) == 0
-            made = socket.socket(type=kind)
+            made = socket.socket(family, kind)
             assert enter(home.fileno(), _NETWORK_NAMESPACE) == 0
         made.settimeout(10)
         return made
@@ -67,20 +68,27 @@ class Stack:
 class Connection:
     """After the client's first word only the server speaks, so it passes only while switches remember the connection."""
 
-    def __init__(self, kind, client, server, address):
-        self.name = f"{'TCP' if kind == socket.SOCK_STREAM else 'UDP'} from {client.name} to {server.name}"
+    def __init__(self, kind, client, servers, address, port=0):
+        """Whichever of the servers gets the call takes it. Several need a fixed port."""
+        self.name = f"{'TCP' if kind == socket.SOCK_STREAM else 'UDP'} from {client.name} to {address}"
         self.sent, self.heard, self.failures = [], bytearray(), []
         self.stream, self.unsent, self.full = kind == socket.SOCK_STREAM, b"", 0
-        self.client, listener = client.socket(kind), server.socket(kind)
-        listener.bind(("", 0))
-        target = address, listener.getsockname()[1]
-        if kind == socket.SOCK_STREAM:
-            listener.listen()
-            self.client.connect(target)
+        family = socket.AF_INET6 if ":" in address else socket.AF_INET
+        self.client, listeners = client.socket(kind, family), [each.socket(kind, family) for each in servers]
+        for each in listeners:
+            each.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            each.bind(("", port))
+            if self.stream:
+                each.listen()
+        target = address, listeners[0].getsockname()[1]
+        self.client.connect(target) if self.stream else self.client.sendto(b".", target)
+        called = select.select(listeners, [], [], 10)[0]
+        assert called, self.name + " must arrive"
+        listener = called[0]
+        if self.stream:
             self.server = listener.accept()[0]
             self.server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         else:
-            self.client.sendto(b".", target)
             listener.connect(listener.recvfrom(1)[1])
             self.server = listener
         self.client.setblocking(False)
@@ -152,7 +160,7 @@ class Tenant:
               for n in (1, 2)),
             *({"kind": "security_group", "name": way, "rules": [{"direction": way}], **self.own} for way in ("ingress", "egress")))
         server = self.boot("server", "hv-1", 1, "ingress")
-        self.pairs = [(self.boot(name, switch, subnet, "egress"), server, server.ip)
+        self.pairs = [(self.boot(name, switch, subnet, "egress"), [server], server.ip)
                       for name, switch, subnet in (("near", "hv-0", 1), ("routed", "hv-2", 2))]
         if way_out:
             outside = Stack(host, "hv-2", "outside", "uplink/public").configure("203.0.113.1", "203.0.113.2")
@@ -160,7 +168,32 @@ class Tenant:
                 {"kind": "external_network", "name": "public", "cidr": "203.0.113.0/24", "switches": ["hv-2"]},
                 {"kind": "router", "name": "r", "external_network": "public", **self.own},
                 {"kind": "floating_ip", "name": "f", "external_network": "public", "ip": "203.0.113.80", "port": "server", **self.own})
-            self.pairs += [(self.pairs[0][0], outside, outside.ip), (outside, server, "203.0.113.80")]
+            self.pairs += [(self.pairs[0][0], [outside], outside.ip), (outside, [server], "203.0.113.80")]
+
+    def add_balancer_and_ipv6(self) -> None:
+        """Adds routed calls over IPv6, and calls from inside and outside to a balancer with members on two switches."""
+        (near, (server,), _), (routed, *_), _, (outside, *_) = self.pairs
+        members, ports = [server, self.boot("second", "hv-0", 1, "ingress")], range(8000, 8004)
+        self.host.change(
+            *({"op": "patch", "kind": "subnet", "name": f"s{n}", "cidr6": f"fd00:{n}::/64", **self.own} for n in (1, 2)),
+            *({"kind": "security_group", "name": way + "6", "rules": [{"direction": way, "family": "ipv6"}], **self.own}
+              for way in ("ingress", "egress")),
+            {"kind": "port", "name": "front", "subnet": "s1", "ip": "10.0.1.100", "ip6": "fd00:1::100", **self.own},
+            {"kind": "floating_ip", "name": "front", "external_network": "public", "ip": "203.0.113.81", "port": "front", **self.own},
+            {"kind": "load_balancer", "name": "front", "port": "front", "members": [each.name for each in members],
+             "listeners": [{"protocol": protocol, "port": port} for protocol in ("tcp", "udp") for port in ports], **self.own})
+        ip6 = {}
+        for stack, subnet, way in (*((each, 1, "ingress") for each in members), (routed, 2, "egress")):
+            self.host.change({"op": "patch", "kind": "port", "name": stack.name, "security_groups": [way, way + "6"], **self.own})
+            ip6[stack] = self.host.api("/v1/tenants/shop/ports/" + stack.name)["ip6"]
+            sh(f"ip -n {stack.name} -batch -", stdin=f"address replace {ip6[stack]}/64 dev {stack.name} nodad\n"
+                                                     f"route replace ::/0 via fd00:{subnet}::1 metric 1\n")
+        # An advertisement may have given a guest that address first. While Linux still tries it, calls go from the link-local one.
+        settled = self.host.until(lambda: not any(sh(f"ip -n {each.name} -6 address show tentative") for each in ip6), 10)
+        assert settled is not None, "the guests must take their IPv6 addresses"
+        callers = (near, "10.0.1.100"), (routed, "10.0.1.100"), (routed, "fd00:1::100"), (outside, "203.0.113.81")
+        self.pairs += [(routed, [server], ip6[server]),
+                       *((client, members, address, port) for (client, address), port in zip(callers, ports))]
 
     def boot(self, name, switch, subnet, group):
         self.host.change({"kind": "port", "name": name, "subnet": f"s{subnet}", "switch": switch, "iface_id": name,
