@@ -183,6 +183,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | --- | --- |
 | [guests](guests.md) | DHCP, the way out, live migration and shared addresses, with no more rules for a port |
 | [external-networks](external-networks.md) | Tenants as references, further ranges that change no other rule, and addresses listed in runs |
+| [floods](floods.md) | Broadcast, ports with no anti-spoofing, and addresses that guests announce |
 | [provider-networks](provider-networks.md) | A mark for each VLAN, rules that are each port's own, and what is left |
 | [ipv6](ipv6.md) | An IPv4 address as the alias of an IPv6 one; twins of the base rules; Packet Too Big |
 | [ipv6-guests](ipv6-guests.md) | One address by SLAAC and DHCPv6; advertisements after a change; two subnets of Neutron as one |

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Tern draws packets only to single addresses, of which a port has ten and a subnet's ports share each by 16. Until one announces it they all get its packets, and three that forward would multiply those.
 
-**Fix.** None was built. It needs rules that let a range's holder claim an address by announcing it. List the address as a pair of its own.
+**Fix.** On Geneve networks, [a range's holder now announces the address](../floods.md). Flat and VLAN networks have no broadcast yet, so there it is still open. List the address as a pair of its own.
 
 **Test.** `test_pair_ranges`: `test_a_port_with_ten_pairs_gets_it_too`, which is expected to fail.

@@ -135,7 +135,7 @@ class Host:
 
     def dump(self):
         """The controllers' rules."""
-        return sh("ovs-ofctl -O OpenFlow15 --no-stats --no-names dump-flows br-int | grep -v 'table=24[0-9],'")
+        return sh("ovs-ofctl -O OpenFlow15 --no-stats --no-names dump-flows br-int | grep -vE 'table=(239|24[0-9]),'")
 
     def load(self, rules):
         sh("ovs-ofctl -O OpenFlow15 --bundle add-flows br-int -", stdin=rules)

@@ -21,8 +21,12 @@ PAIR_RANGES = 'pair_ranges'
 QOS_POLICY = 'qos_policy'
 TENANT = 'tenant'
 
-# A port's field that Tern refuses below feature level 9.
+# Fields that Tern refuses below feature level 9, and that a resource can do without.
+BROADCAST = 'broadcast'
 NETWORK_NAMES_ONLY = 'network_names_only'
+
+# A port's field that is true where it is absent.
+ANTI_SPOOFING = 'anti_spoofing'
 
 # Its value is the id of the Neutron database that owns the resource.
 OWNER_LABEL = 'neutron/cloud'

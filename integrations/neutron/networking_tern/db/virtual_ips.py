@@ -38,4 +38,6 @@ def overfull(db: Snapshot) -> list[Row]:
     return db.query(
         "SELECT a.subnet_id, TRIM(TRAILING '/32' FROM p.ip_address) AS ip, COUNT(DISTINCT p.port_id) AS ports "
         "FROM allowedaddresspairs p JOIN ipallocations a ON a.port_id = p.port_id AND a.ip_address LIKE '%.%' "
+        "JOIN ports o ON o.id = p.port_id WHERE p.mac_address != o.mac_address OR EXISTS (SELECT 1 "
+        "FROM networksegments g WHERE g.network_id = o.network_id AND g.network_type IN ('flat', 'vlan')) "
         "GROUP BY 1, 2 HAVING ports > :most AND ip REGEXP '^[0-9.]+$'", most=MOST_PORTS)

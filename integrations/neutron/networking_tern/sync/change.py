@@ -60,6 +60,12 @@ class Change:
                     # That is worth no outage during an upgrade. A sweep sets the field after it.
                     LOG.warning('Visitors of project %s still see all its names: %s', self._project, refusal)
                     continue
+                if self._forgoes_broadcast(refusal, list(operations)):
+                    LOG.warning('A network of project %s gets no broadcast yet: %s', self._project, refusal)
+                    continue
+                if refusal.field == model.BROADCAST and self._sends_without_broadcast(fence, operations):
+                    LOG.warning('Project %s has outgrown broadcast, which is now off: %s', self._project, refusal)
+                    break
                 if not operations:
                     raise
                 if refusal.op:
@@ -72,6 +78,25 @@ class Change:
                 self.plan.refuse(culprit, str(refusal))
         if self._abandoned:
             self._delete_tenant()
+
+    def _forgoes_broadcast(self, refusal: Refused, sent: list[Key]) -> bool:
+        """A network works without it, so it waits for a later sweep wherever it may have caused the refusal."""
+        if refusal.op:
+            return self.plan.leave_out(model.BROADCAST, among=[sent[refusal.op - 1]])
+        return (refusal.field == model.BROADCAST or len(self.keys) == 1) and self.plan.leave_out(model.BROADCAST)
+
+    def _sends_without_broadcast(self, fence: Fields, operations: dict[Key, Fields]) -> bool:
+        """Floods reach only so many hosts, and no port fails for that. Its own network's broadcast goes first."""
+        flooding = [Key(model.NETWORK, item['name'])
+                    for item in self._tern.items(client.collection(self._project, model.NETWORK))
+                    if item.get(model.BROADCAST)]
+        for networks in filter(None, dict.fromkeys((tuple(filter(self.plan.pairs.get, flooding)), tuple(flooding)))):
+            off = {key: {**operations.get(key, {'op': 'patch', 'tenant': self._project, **key._asdict()}),
+                         model.BROADCAST: False} for key in networks}
+            with contextlib.suppress(Refused):  # Some port needs its floods, and the first refusal stands.
+                self._tern.change([fence, *(operations | off).values()])
+                return True
+        return False
 
     def _on_tenant(self, op: str, revision: int, **fields: object) -> Fields:
         return {'op': op, 'kind': model.TENANT, 'name': self._project, 'if_revision': revision, **fields}

@@ -38,7 +38,7 @@ class Pair:
 def _plain(field: str, value: Any) -> Any:
     if isinstance(value, list) and field != 'dns_servers':
         value = sorted(json.dumps(item, sort_keys=True) for item in value)
-    return value or None
+    return value is False if field == model.ANTI_SPOOFING else value or None
 
 
 def is_owned(resource: Fields, cloud: str) -> bool:
@@ -53,13 +53,15 @@ def compare(db: Snapshot, project: str, keys: Iterable[Key],
     """
     pairs: dict[Key, Pair] = {}
     needed: set[Key] = set()
-    due = set(keys)
+    due = asked = set(keys)
     while due:
         ports.load(db, (key.name for key in due if key.kind == model.PORT))
         held = read(due)
         named: set[Key] = set()
         for key in due:
             pair = pairs[key] = _pair(db, key, key in needed or scope.holds(db, project, key), held.get(key))
+            if key not in asked and pair.wanted and pair.held and not pair.held.get(model.BROADCAST):
+                pair.wanted.pop(model.BROADCAST, None)  # That rewrites all its ports, so no port's change tries it.
             needed.update(model.references(pair.wanted or {}))
             named.update(model.references(pair.held or {}))
         due = (needed | named) - pairs.keys()

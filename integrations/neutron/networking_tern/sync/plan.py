@@ -1,5 +1,5 @@
 """The operations of one change, and what takes the place of each that Tern refuses."""
-from typing import Iterator, NamedTuple
+from typing import Iterable, Iterator, NamedTuple
 
 from networking_tern import model
 from networking_tern.model import Fields, Key
@@ -44,6 +44,11 @@ def _steps(kind: str, pair: Pair) -> Iterator[Step]:
                 yield Step('patch', {'router': router, 'cidr6': None})
             yield Step('patch', {'router': router})
     elif kind == model.PORT:
+        # These need floods, which a cluster in mid-upgrade or a wide project lacks. The guest keeps its own address.
+        if wanted.get(model.ANTI_SPOOFING) is False:
+            yield Step('put', {name: value for name, value in wanted.items() if name != model.ANTI_SPOOFING})
+        if wanted.get('allowed_address_pairs', []) != kept('allowed_address_pairs')['allowed_address_pairs']:
+            yield Step('put', {**wanted, **kept('allowed_address_pairs')})
         if wanted:
             yield Step('put', {**wanted, 'migrating_to': None})
         if held and wanted.get('hostname') and not held.get('hostname'):  # A name takes rules, and is worth no outage.
@@ -67,9 +72,10 @@ class Plan:
         self.refusals.setdefault(key, reason)
         self._advance(key)
 
-    def leave_out(self, field: str) -> bool:
-        """Plans as if no resource wanted that field. Tells whether any did."""
-        wanting = [key for key, pair in self.pairs.items() if pair.wanted and pair.wanted.pop(field, None)]
+    def leave_out(self, field: str, among: Iterable[Key] = ()) -> bool:
+        """Plans as if no resource, or none of those, wanted to gain that field. Tells whether any did."""
+        wanting = [key for key in among or self.pairs if (pair := self.pairs[key]).wanted
+                   and not (pair.held or {}).get(field) and pair.wanted.pop(field, None)]
         for key in wanting:
             self._chosen.pop(key, None)
             if not self.pairs[key].agrees:

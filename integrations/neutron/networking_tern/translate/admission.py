@@ -22,7 +22,7 @@ def check_use(db: Snapshot, network_id: str) -> None:
     require(not (external and shared) or segments.physical(db, network_id),
             'an external network cannot be shared unless it is flat or vlan, since guests cannot be on it; '
             'routers and floating IPs need no sharing')
-    if shared or not external:
+    if (shared or not external) and segments.physical(db, network_id):
         require(all(row.port_security_enabled for row in db.rows('networksecuritybindings', network_id=network_id)),
                 ports.NO_PORT_SECURITY)
 
@@ -30,10 +30,18 @@ def check_use(db: Snapshot, network_id: str) -> None:
 def check_pairs(db: Snapshot, names: set[str]) -> None:
     """For ports that get a pair, an address or another gateway. Any other stays free to change, whatever it has."""
     check_gateway_pairs(db, names)
-    for subnet_id, ip, _ in _listed(db, names):
-        if '/' not in ip and addresses.is_ipv4(ip):
+    for subnet_id, ip, port in _listed(db, names):
+        if '/' not in ip and addresses.is_ipv4(ip) and _takes_a_place(db, port, ip):
             sharers = virtual_ips.sharers(db.connection, subnet_id, ip)
             require_at_most(virtual_ips.MOST_PORTS, sharers, f'ports that share {ip}')
+
+
+def _takes_a_place(db: Snapshot, name: str, ip: str) -> bool:
+    """With broadcast, any number of ports may list an address under their own MACs."""
+    port = db.row('ports', id=name)
+    return bool(segments.physical(db, port.network_id)) or any(
+        pair.ip_address.removesuffix('/32') == ip and pair.mac_address != port.mac_address
+        for pair in db.rows('allowedaddresspairs', port_id=name))
 
 
 def check_gateway_pairs(db: Snapshot, names: set[str]) -> None:

@@ -5,7 +5,7 @@ import re
 from neutron_lib import constants
 
 from networking_tern.db.snapshot import Row, Snapshot
-from networking_tern.model import Fields, Unsupported, require, require_at_most
+from networking_tern.model import BROADCAST, Fields, Unsupported, require, require_at_most
 from networking_tern.translate import addresses, ipv6, segments, services, uplinks
 
 OVERLAY = 'geneve'
@@ -26,7 +26,7 @@ def network(db: Snapshot, name: str) -> Fields | None:
     require(not getattr(row, 'qinq', None), 'QinQ is not supported')
     fields = {'mtu': _mtu(row)}
     if not (segment := segments.physical(db, name)):
-        return fields
+        return {**fields, BROADCAST: True}
     require(len(parts) == 1, 'a flat or vlan network must have one segment')
     require(segments.can_label(segment.physical_network), f'{segment.physical_network!r} cannot label an uplink')
     return {**fields, 'external_network': name} if ipv6.subnets(db, name, 4) else None

@@ -1,6 +1,6 @@
 """Virtual IPs that ports list only by a range among their address pairs.
 
-In Tern a range lets a port send, but only a single address draws packets. So a port also gets a pair for each address
+Without broadcast, only a single address draws packets, and no range does. So a port also gets a pair for each address
 in its ranges that its own project has reserved, by an unbound port with no device.
 """
 import functools

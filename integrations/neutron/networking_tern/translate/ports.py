@@ -5,15 +5,12 @@ from typing import Iterable
 import netaddr
 
 from networking_tern.db.snapshot import Row, Snapshot
-from networking_tern.model import Fields, require, require_at_most
+from networking_tern.model import ANTI_SPOOFING, Fields, require, require_at_most
 from networking_tern.translate import addresses, forwardings, ipv6, policies, segments, services
 
 _RESERVED_MACS = ('00:00:00:00:00:00', '02:74:72', '0e:74', '0e:8')
 MOST_PAIRS = 10
-NO_PORT_SECURITY = (
-    'port security cannot be turned off, since broadcasts, multicast and unknown MACs never pass; for a guest that '
-    'routes, use the address pair 0.0.0.0/0 and a group that allows everything, and list each further address '
-    'that it announces as a pair of its own')
+NO_PORT_SECURITY = 'port security cannot be turned off on a flat or vlan network yet; give its ports address pairs'
 DETAILS = ('ipallocations', 'ml2_port_bindings', 'portsecuritybindings', 'securitygroupportbindings',
            'allowedaddresspairs', 'extradhcpopts', 'portdnses', 'qos_port_policy_bindings')
 
@@ -53,10 +50,15 @@ def port(db: Snapshot, name: str) -> Fields | None:
     dual = bool(ipv6.in_use(db, row.network_id))
     ip6 = {'ip6': each.ip_address for each in fixed(db, name, 6) if dual}
     return {'subnet': address.subnet_id, 'ip': address.ip_address, 'mac': _mac(row.mac_address), **ip6,
-            'security_groups': groups, 'filtered': True, 'allowed_address_pairs': _pairs(db, row, dual),
+            'security_groups': groups, **_security(db, name), 'allowed_address_pairs': _pairs(db, row, dual),
             'enabled': is_enabled(db, name),
             'iface_id': name, 'switch': switch, 'migrating_to': destination, 'limits': policies.of_port(db, row),
             **services.of_port(db, row, address.ip_address)}
+
+
+def _security(db: Snapshot, name: str) -> Fields:
+    secure = all(setting.port_security_enabled for setting in db.rows('portsecuritybindings', port_id=name))
+    return {'filtered': True} if secure else {'filtered': False, ANTI_SPOOFING: False}
 
 
 def _door(db: Snapshot, row: Row) -> Fields | None:
@@ -103,8 +105,7 @@ def _check(db: Snapshot, row: Row) -> None:
     require(count == 1, f'it has {count} fixed IPs of IPv4, and must have exactly one')
     require(len(fixed(db, row.id, 6)) <= 1 and not lacks_ipv6(db, row),
             'on a network with IPv6, it must have exactly one such address')
-    require(all(setting.port_security_enabled for setting in db.rows('portsecuritybindings', port_id=row.id)),
-            NO_PORT_SECURITY)
+    require(_security(db, row.id)['filtered'] or not segments.physical(db, row.network_id), NO_PORT_SECURITY)
     require(not db.rows('extradhcpopts', port_id=row.id), 'extra DHCP options are not supported')
     for binding in db.rows('ml2_port_bindings', port_id=row.id):
         require(binding.vnic_type == 'normal', f'the vNIC type {binding.vnic_type} needs a flat or vlan network')
@@ -122,9 +123,10 @@ def _pairs(db: Snapshot, row: Row, dual: bool) -> list[Fields]:
     pairs = set()
     for pair in db.rows('allowedaddresspairs', port_id=row.id):
         cidr = addresses.prefix(pair.ip_address)
-        require(cidr.prefixlen < 128, 'virtual IPv6 addresses are not supported, but a pair may have a range')
+        require(cidr.prefixlen < 128 or not segments.physical(db, row.network_id),
+                'virtual IPv6 addresses are not supported on a flat or vlan network, but a pair may have a range')
         ip = str(cidr[0] if cidr.num_addresses == 1 else cidr)
-        if '/' not in ip:
+        if '/' not in ip and cidr.version == 4:
             addresses.require_unicast(ip, 'the address pair')
         mac = _mac(pair.mac_address)
         require(mac == _mac(row.mac_address) or not segments.physical(db, row.network_id),

@@ -1,9 +1,12 @@
 """A physical network `rack`, with uplinks on hv-1 and hv-2, and machines on its VLANs."""
 import functools
+import itertools
 
 from tests.cloud import hypervisors
 from tests.cloud.machines import Machine
 from tests.cloud.processes import run, until
+
+_SPARE_VLANS = itertools.count(1000)
 
 
 @functools.cache
@@ -38,3 +41,10 @@ def network(project, vlan, physical_network='rack', **fields):
     tag = {'provider:segmentation_id': vlan} if vlan else {}
     return project.create('network', mtu=1450, **fields, **tag, **{
         'provider:network_type': 'vlan' if vlan else 'flat', 'provider:physical_network': physical_network})
+
+
+def subnet(test, **fields):
+    """10.0.0.0/24, on a VLAN of the test's project."""
+    lay(test.tern)
+    return test.project.create('subnet', network_id=network(test.project, next(_SPARE_VLANS))['id'], ip_version=4,
+                               cidr='10.0.0.0/24', **fields)

@@ -28,8 +28,6 @@ NOT_RUN = (
 REFUSED = {
     'multi_prefix': 'a network can have only one IPv6 subnet',
     'test_dualnet': 'it has 0 fixed IPs of IPv4',
-    'test_port_security_': 'port security cannot be turned off',
-    'test_boot_into_disabled_port_security_network_without_secgroup': 'port security cannot be turned off',
     'test_connectivity_through_2_routers': "an interface must have its subnet",
     'test_port_forwarding_to_2_fixed_ips': 'it has 2 fixed IPs',
     'test_connectivity_dvr_and_no_dvr_routers_in_same_subnet': 'an interface must have its subnet',

@@ -54,7 +54,6 @@ class TakeoverTest(NovaTest):
             (made('trunk', port_id=port()['id']), 'trunk .*attach each of its subports'),
             (log, 'packet log .*delete it'),
             (port(name='ovn-lb-vip-1'), 'load balancer .*amphora'),
-            (port(port_security_enabled=False, security_groups=[]), 'port security .*use the address pair'),
             (port(fixed_ips=[{'subnet_id': subnet['id']}] * 2), '2 fixed IPs.*keep one'),
             (port(extra_dhcp_opts=[{'opt_name': 'domain-name', 'opt_value': 'a.example'}]), 'DHCP options.*remove'),
             (made('security_group', name='stateless', stateful=False), 'stateless .*a stateful group'),

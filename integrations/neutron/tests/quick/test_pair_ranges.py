@@ -1,10 +1,11 @@
-"""Which ports get a virtual IP that they list only by a range."""
+"""Which ports of a VLAN get a virtual IP that they list only by a range."""
 import unittest
 from unittest import mock
 
 from networking_tern.db import marks
 from networking_tern.db.marks import Stage
 from networking_tern.sync import delivery
+from tests.cloud import rack
 from tests.cloud.api import Project
 from tests.cloud.stack import CloudTest, await_delivery, with_room
 
@@ -14,7 +15,7 @@ VIRTUAL = '10.0.0.200'
 class PairRangeTest(CloudTest):
     def setUp(self):
         super().setUp()
-        self.subnet = self.project.subnet(allocation_pools=[{'start': '10.0.0.2', 'end': '10.0.0.99'}])
+        self.subnet = rack.subnet(self, allocation_pools=[{'start': '10.0.0.2', 'end': '10.0.0.99'}])
         self.reservation = self.project.port(self.subnet, fixed_ips=[{'ip_address': VIRTUAL}])
 
     def listing(self, pair):

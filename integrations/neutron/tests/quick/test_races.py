@@ -24,7 +24,7 @@ class RaceTest(RaceCase):
 
     def test_only_one_of_two_ports_gets_a_virtual_ips_last_place(self):
         subnet = self.project.subnet(allocation_pools=[{'start': '10.0.0.2', 'end': '10.0.0.99'}])
-        pairs = {'allowed_address_pairs': [{'ip_address': '10.0.0.200'}]}
+        pairs = {'allowed_address_pairs': [{'ip_address': '10.0.0.200', 'mac_address': '00:00:5e:00:01:07'}]}
         for _ in range(15):
             self.project.port(subnet, **pairs)
         ports = [self.project.port(subnet) for _ in range(2)]

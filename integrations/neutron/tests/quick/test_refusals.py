@@ -1,7 +1,7 @@
 """What Tern cannot do is refused with its reason, and what is accepted is in Tern."""
 import contextlib
 
-from tests.cloud import database
+from tests.cloud import database, rack
 from tests.cloud.api import Project, Rejected, ip_of
 from tests.cloud.processes import NEUTRON
 from tests.cloud.stack import CloudTest, await_delivery
@@ -36,21 +36,32 @@ class RefusalTest(CloudTest):
         project, external = self.project, {'router:external': True}
         with self.refused('external network cannot be shared'):
             project.create('network', shared=True, **external)
-        with self.refused('port security cannot be turned off.*as a pair of its own'):
-            project.create('network', port_security_enabled=False)
+        with self.refused('port security cannot be turned off on a flat or vlan network'):
+            rack.network(project, 131, port_security_enabled=False)
         shared = project.create('network', shared=True)
         outside = project.create('network', port_security_enabled=False, **external)
         for network in shared, outside:
             self.addCleanup(project.delete, 'network', network)
+        vlan = rack.network(project, 131)
+        outside_vlan = rack.network(project, 132, port_security_enabled=False, **external)
+        for network in vlan, outside_vlan:
+            self.addCleanup(project.delete, 'network', network)
         for reason, network, fields in (
                 ('cannot be shared', shared, external), ('cannot be shared', outside, {'shared': True}),
-                ('port security', shared, {'port_security_enabled': False}),
-                ('port security', outside, {'router:external': False})):
+                ('port security', vlan, {'port_security_enabled': False}),
+                ('port security', outside_vlan, {'router:external': False})):
             with self.refused(reason):
                 project.update('network', network, **fields)
         with self.refused('cannot be shared'):
             project.create('rbac_policy', object_type='network', object_id=outside['id'], action='access_as_shared',
                            target_tenant=Project().id)
+
+    def test_what_ports_of_a_vlan_cannot_have(self):
+        subnet = rack.subnet(self)
+        with self.refused('port security'):
+            self.project.port(subnet, port_security_enabled=False, security_groups=[])
+        with self.refused('virtual IPv6'):
+            self.project.port(subnet, allowed_address_pairs=[{'ip_address': '2001:db8::77'}])
 
     def test_an_older_network_without_port_security_goes_on_working(self):
         subnet = self.project.subnet()
@@ -87,7 +98,6 @@ class RefusalTest(CloudTest):
             'DHCP must be on for both': lambda: project.update('subnet', subnet, enable_dhcp=False),
             'only IPv4 subnets can list': lambda: project.update('subnet', six, dns_nameservers=['2001:db8::53']),
             'the same router': lambda: project.attach(project.create('router'), subnet_id=six['id']),
-            'virtual IPv6': lambda: project.port(subnet, allowed_address_pairs=[{'ip_address': '2001:db8::77'}]),
             'extension headers': lambda: project.allow(project.group(), ethertype='IPv6', protocol='ipv6-frag'),
         }.items():
             with self.refused(reason):
@@ -107,7 +117,7 @@ class RefusalTest(CloudTest):
                     {'subnet_id': subnet['id']}, {'subnet_id': six['id'], 'ip_address': 'fd00::1'}])
 
     def test_a_seventeenth_port_with_a_pair_from_outside_its_subnet(self):
-        subnet = self.project.subnet()
+        subnet = rack.subnet(self)
         port = {'network_id': subnet['network_id'], 'allowed_address_pairs': [{'ip_address': '198.51.100.7'}]}
         for _ in range(16):
             self.project.create('port', **port)
@@ -123,7 +133,6 @@ class RefusalTest(CloudTest):
         for reason, fields in {
             '2 fixed IPs': {'fixed_ips': [{'subnet_id': subnet['id']}] * 2},
             '0 fixed IPs': {'fixed_ips': []},
-            'port security': {'port_security_enabled': False, 'security_groups': [], 'allowed_address_pairs': []},
             'DHCP options': {'extra_dhcp_opts': [{'opt_name': 'tftp-server', 'opt_value': '10.0.0.9'}]},
             'vNIC type direct': {'binding:vnic_type': 'direct'},
             'reserved': {'mac_address': '0e:74:00:00:00:01'},

@@ -58,6 +58,14 @@ class PlanTest(unittest.TestCase):
         plan.refuse(PORT, 'no such switch')
         self.assertEqual({}, plan.operations())
 
+    def test_a_port_runs_on_if_only_what_needs_floods_is_refused(self):
+        held = {'enabled': True, 'filtered': False, 'allowed_address_pairs': [{'ip': '10.0.0.9'}]}
+        for more in {'anti_spoofing': False}, {'allowed_address_pairs': [{'ip': '10.0.0.9'}, {'ip': 'fd00::9'}]}:
+            plan = plan_of({PORT: Pair({**held, **more}, held)})
+            self.assertLessEqual(more.items(), plan.operations()[PORT].items())
+            plan.refuse(PORT, 'it needs level 9')
+            self.assertEqual(({}, {PORT: 'it needs level 9'}), (plan.operations(), plan.refusals))
+
     def test_a_port_runs_on_if_only_its_first_name_is_refused(self):
         plan = plan_of({PORT: Pair({'enabled': True, 'migrating_to': None, 'hostname': 'web'}, {'enabled': True})})
         plan.refuse(PORT, 'too many rules')

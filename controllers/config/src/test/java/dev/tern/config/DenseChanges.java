@@ -20,6 +20,7 @@ public final class DenseChanges {
   private ArrayNode ops = Json.MAPPER.createArrayNode();
   private long count;
   private boolean providers;
+  private boolean floods;
 
   public DenseChanges(long seed) {
     random = new SplittableRandom(seed);
@@ -29,6 +30,13 @@ public final class DenseChanges {
   public static DenseChanges onProviderNetworks(long seed) {
     var changes = new DenseChanges(seed);
     changes.providers = true;
+    return changes;
+  }
+
+  /** In these, networks get and lose broadcast, and ports their anti-spoofing. */
+  public static DenseChanges withFloods(long seed) {
+    var changes = new DenseChanges(seed);
+    changes.floods = true;
     return changes;
   }
 
@@ -106,6 +114,13 @@ public final class DenseChanges {
     op("put", Kind.FLOATING_IP, tenant, "floating_ip0")
         .put("external_network", "external_network0")
         .put("port", "port0");
+    if (floods) {
+      op("patch", Kind.NETWORK, tenant, "network0").put("broadcast", part == 1);
+      op("patch", Kind.PORT, tenant, "port0")
+          .put("anti_spoofing", false)
+          .put("filtered", false)
+          .putArray("allowed_address_pairs");
+    }
     if (providers) {
       op("patch", Kind.NETWORK, tenant, "network0").put("external_network", "external_network1");
       op("patch", Kind.SUBNET, tenant, "subnet0")
@@ -135,6 +150,18 @@ public final class DenseChanges {
         maybe(30, () -> write.put("external_network", nameOrNull(Kind.EXTERNAL_NETWORK)));
       } else if (providers && kind == Kind.EXTERNAL_NETWORK) {
         maybe(20, () -> write.put("vlan", pick(7, 8, null)).put("physical_network", "rack"));
+      }
+      if (floods && kind == Kind.NETWORK) {
+        maybe(70, () -> write.put("broadcast", chance(70)));
+      } else if (floods && kind == Kind.PORT) {
+        maybe(10, () -> write.put("anti_spoofing", true));
+        maybe(
+            20,
+            () ->
+                write
+                    .put("anti_spoofing", false)
+                    .put("filtered", false)
+                    .putArray("allowed_address_pairs"));
       }
       maybe(10, () -> write.putObject("labels").put(pick("a", "b"), pick("x", "y", null)));
       maybe(5, () -> write.put("description", pick("", "text", null)));

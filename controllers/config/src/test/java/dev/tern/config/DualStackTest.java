@@ -148,7 +148,7 @@ class DualStackTest {
           patch port acme/vm {ip6: '2001:db8:1:1::1'}                  | kept for the gateway
           patch port acme/vm {ip6: '2001:db8:1:1::5%eth0'}             | is not an IPv6 address
           patch port bolt/vm {ip6: 'fd00::5'}                          | subnet web has no cidr6
-          patch port acme/vm {allowed_address_pairs: [{ip: 'fd00::5'}]} | shared IPv6 addresses are not supported
+          patch port acme/vm {allowed_address_pairs: [{ip: 'fd00::5'}]} | a single IPv6 address in a pair needs a network with broadcast
           patch port bolt/vm {allowed_address_pairs: [{ip: '::/0'}]}   | subnet web has no cidr6
           patch external_network public {cidr6: null}                  | needs both cidr6 and pool6
           patch external_network public {pool6: null}                  | would lose 2001:db8:1:1::/64

@@ -32,6 +32,23 @@ record PlacedRecipe(Recipe recipe, List<Recipe.Fact> facts) {
     return rules;
   }
 
+  /** The further recipes read no facts. */
+  static List<PlacedRecipe> followedBy(List<PlacedRecipe> first, List<Recipe> further) {
+    return new AbstractList<>() {
+      @Override
+      public PlacedRecipe get(int index) {
+        return index < first.size()
+            ? first.get(index)
+            : new PlacedRecipe(further.get(index - first.size()), List.of());
+      }
+
+      @Override
+      public int size() {
+        return first.size() + further.size();
+      }
+    };
+  }
+
   /** A history keeps this list, so it makes its elements on demand. Null stands for no resource. */
   static List<PlacedRecipe> listOf(
       List<@Nullable Resource> resources, List<List<Recipe.Fact>> facts) {

@@ -5,6 +5,7 @@ import static dev.tern.universal.ChassisRecord.WHOLE_SPAN;
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.Digests;
 import dev.tern.node.Shards;
+import dev.tern.pipeline.Audience;
 import dev.tern.pipeline.Recipe;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
@@ -140,6 +141,7 @@ final class TenantDifference implements TenantPart {
     for (PlacedRecipe each : all) {
       bytes +=
           PLACE_BYTES + (each.facts().equals(last) ? 0L : (long) ITEM_BYTES * each.facts().size());
+      bytes += each.recipe() instanceof Audience.Part part ? part.bytes() : 0;
       last = each.facts();
     }
     return bytes;

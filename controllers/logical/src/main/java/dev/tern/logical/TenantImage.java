@@ -1,10 +1,12 @@
 package dev.tern.logical;
 
 import dev.tern.model.Extent.Site;
+import dev.tern.model.Network;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.Shard;
 import dev.tern.node.Shards;
+import dev.tern.pipeline.Audience;
 import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +82,7 @@ final class TenantImage {
     private final CompiledGroups groupRules;
     private final Resource[] sorted = resources.clone();
     private final Facts facts;
+    private final Map<Integer, SortedMap<Integer, Audience.Part>> audiences;
     private final Map<Integer, SecurityGroup> groups = new HashMap<>();
     private final Map<Integer, Enforced> enforced = new HashMap<>();
     private final Set<ChassisRecord> memberships = new LinkedHashSet<>();
@@ -89,6 +93,7 @@ final class TenantImage {
       this.groupRules = groupRules;
       Arrays.sort(sorted, REFERRED_TO_FIRST);
       facts = Facts.among(Arrays.asList(sorted));
+      audiences = Audience.among(Arrays.asList(sorted), facts);
       for (int index = 0; index < sorted.length; index++) {
         if (sorted[index] instanceof SecurityGroup group) {
           groups.put(group.key(), group);
@@ -129,7 +134,13 @@ final class TenantImage {
     }
 
     private void writeRules(int index, RoutedRecords out) {
-      Recipe recipe = Pipeline.recipe(sorted[index]);
+      writeRules(index, Pipeline.recipe(sorted[index]), out);
+      if (sorted[index] instanceof Network network && audiences.containsKey(network.key())) {
+        audiences.get(network.key()).values().forEach(part -> writeRules(index, part, out));
+      }
+    }
+
+    private void writeRules(int index, Recipe recipe, RoutedRecords out) {
       List<Recipe.Fact> read = facts.readBy(recipe);
       add(recipe.spanRules(read), out);
       var written = new IntArraySet(0);

@@ -81,9 +81,18 @@ final class TenantUpdate implements TenantState.Flips {
     long[] ids = touched.toLongArray();
     Arrays.sort(ids);
     List<PlacedRecipe> before = place(ids);
+    AudienceUpdate audiences = reached.isEmpty() ? null : AudienceUpdate.of(state, ids, records);
     long replaced = state.replacedBytes();
     records.forEach(record -> state.store(record, this));
     Shards reaches = state.span().shards();
+    List<PlacedRecipe> after = reached.isEmpty() ? List.of() : place(ids);
+    if (audiences != null) {
+      var were = new ArrayList<Recipe>();
+      var are = new ArrayList<Recipe>();
+      audiences.compare(state, were, are);
+      before = PlacedRecipe.followedBy(before, were);
+      after = PlacedRecipe.followedBy(after, are);
+    }
     return new Parts(
         reached.isEmpty()
             ? null
@@ -94,7 +103,7 @@ final class TenantUpdate implements TenantState.Flips {
                     reaches,
                     before,
                     state.replacedBytes() - replaced,
-                    place(ids))),
+                    after)),
         catchUp(reached));
   }
 

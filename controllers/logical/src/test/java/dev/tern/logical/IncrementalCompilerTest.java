@@ -42,6 +42,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
@@ -90,6 +91,21 @@ class IncrementalCompilerTest {
       assertThat(run.tables()).isEqualTo(fromScratch(run.saved.machine));
     }
     assertThat(run.accepted).as("groups that were accepted").isGreaterThan(CHANGES / 10);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void equalsThePlainCompilerWithFloods(int seed) {
+    var source = DenseChanges.withFloods(seed);
+    var run = new Run(1 + seed % 3, seed);
+    int flooding = 0;
+    for (int i = 0; i < 4 * CHANGES; i++) {
+      run.apply(Stream.<JsonNode>generate(source::nextAsJson).limit(1 + i % 3).toList());
+      assertThat(run.tables()).isEqualTo(fromScratch(run.saved.machine));
+      flooding +=
+          run.tables().toString().contains("table=" + Table.FLOOD.id() + ",priority=2") ? 1 : 0;
+    }
+    assertThat(flooding).as("states with floods").isPositive();
   }
 
   @ParameterizedTest(name = "seed {0}")

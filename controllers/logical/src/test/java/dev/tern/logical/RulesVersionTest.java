@@ -30,14 +30,14 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("f2fd6ec3b81a59ae", Table.ENTER, Table.ADMIT),
+    ADMISSION("f6cf16d9c47f25fd", Table.ENTER, Table.ADMIT),
 
-    DHCP("fe2e94582733cb1d", Table.LEASE, Table.DHCP, Table.MTU),
+    DHCP("3298a9bf0382472", Table.LEASE, Table.DHCP, Table.MTU),
 
     METADATA_AND_NAMES("6ef14b17f8abc7b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "980a889190467095",
+        "e7efb73c75fab546",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -47,21 +47,21 @@ class RulesVersionTest {
         Table.CLAIM,
         Table.ADDRESSES),
 
-    ROUTING("3e91f4ec6607805a", EnumSet.range(Table.ROUTER, Table.ECHO)),
+    ROUTING("ae7596a2cadcabdb", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("918c0ff46742cc6f", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("3ccf1c338da5c44d", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
-    SHARED_ADDRESSES("df008656643ab4f9", EnumSet.range(Table.SHARER, Table.HOLDER)),
+    SHARED_ADDRESSES("98fb8d2497b3175c", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
-        "5ee073f64a981be9", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
+        "409dbfa28e8038e0", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
     SIZES("4ee9a933bbfdeada", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
-    QUESTIONS("c5bcbe94c16c6b7f", Table.ASK, Table.ASKED, Table.RESUME),
+    QUESTIONS("668797745c9ec748", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "6aa27ab5561cefc7",
+        "53cfb2f017c13c8e",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -75,15 +75,15 @@ class RulesVersionTest {
         Table.SENDER,
         Table.ORPHAN),
 
-    IPV6("4da20ab9e01671cd", EnumSet.range(Table.ADMIT6, Table.TARGET)),
+    IPV6("e6d4dc15837d0d8", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
     BALANCERS("18209904562f728c", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("309882b4585264e"),
+    CONNECTIONS("cfc3beb4b9a8caba"),
 
     /** Records that neither add nor remove a rule. */
-    SPANS("19dd080069f08b87");
+    SPANS("f9c4aeed2705d7d1");
 
     private final String digest;
 

@@ -54,6 +54,7 @@ public record Port(
   private static final int NETWORK_NAMES_TAG = 17;
   private static final int HOLDER_TAG = 18;
   private static final int SEGMENT_TAG = 19;
+  private static final int LINK_TAG = 20;
 
   /**
    * A rule's priority orders tenures, and so only those of one round. Stored logs depend on this.
@@ -78,9 +79,10 @@ public record Port(
       @Nullable IpAddress ip6,
       int tenure,
       int holder,
-      @Nullable PhysicalSegment segment) {
+      @Nullable PhysicalSegment segment,
+      LinkLayer link) {
     public static final Options NONE =
-        new Options(Instance.NONE, RateLimits.NONE, null, 0, 0, null);
+        new Options(Instance.NONE, RateLimits.NONE, null, 0, 0, null, LinkLayer.NONE);
   }
 
   public Port(
@@ -240,7 +242,8 @@ public record Port(
                 ip6(),
                 tenure(),
                 holder(),
-                segment()));
+                segment(),
+                link()));
   }
 
   /** Null unless it is on a provider network. */
@@ -248,16 +251,20 @@ public record Port(
     return options.segment;
   }
 
+  public LinkLayer link() {
+    return options.link;
+  }
+
   public Port withTenure(int tenure) {
     return tenure == tenure()
         ? this
-        : with(new Options(instance(), limits(), ip6(), tenure, holder(), segment()));
+        : with(new Options(instance(), limits(), ip6(), tenure, holder(), segment(), link()));
   }
 
   public Port withHolder(int holder) {
     return holder == holder()
         ? this
-        : with(new Options(instance(), limits(), ip6(), tenure(), holder, segment()));
+        : with(new Options(instance(), limits(), ip6(), tenure(), holder, segment(), link()));
   }
 
   public int holder() {
@@ -392,6 +399,9 @@ public record Port(
     if (options.segment != null) {
       options.segment.writeTo(out.writeByte(SEGMENT_TAG));
     }
+    if (link().listens()) {
+      link().writeTo(out.writeByte(LINK_TAG));
+    }
   }
 
   static Port read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -430,9 +440,13 @@ public record Port(
               migratingTo,
               Stream.concat(sources.stream(), Wire.readList(in, Binding::read).stream()).toList());
       case INSTANCE_TAG ->
-          with(new Options(Instance.read(in), limits(), ip6(), tenure(), holder(), segment()));
+          with(
+              new Options(
+                  Instance.read(in), limits(), ip6(), tenure(), holder(), segment(), link()));
       case LIMITS_TAG ->
-          with(new Options(instance(), RateLimits.read(in), ip6(), tenure(), holder(), segment()));
+          with(
+              new Options(
+                  instance(), RateLimits.read(in), ip6(), tenure(), holder(), segment(), link()));
       case IP6_TAG ->
           with(
               new Options(
@@ -441,14 +455,25 @@ public record Port(
                   IpAddress.read(IpAddress.Family.IPV6, in),
                   tenure(),
                   holder(),
-                  segment()));
+                  segment(),
+                  link()));
       case FORERUNNERS_TAG -> withForerunners(in.readInt());
       case TENURE_TAG -> withTenure(in.readInt());
       case HOLDER_TAG -> withHolder(in.readUnsignedShort());
       case SEGMENT_TAG ->
           with(
               new Options(
-                  instance(), limits(), ip6(), tenure(), holder(), PhysicalSegment.read(in)));
+                  instance(),
+                  limits(),
+                  ip6(),
+                  tenure(),
+                  holder(),
+                  PhysicalSegment.read(in),
+                  link()));
+      case LINK_TAG ->
+          with(
+              new Options(
+                  instance(), limits(), ip6(), tenure(), holder(), segment(), LinkLayer.read(in)));
       case NETWORK_NAMES_TAG ->
           with(
               new Options(
@@ -457,7 +482,8 @@ public record Port(
                   ip6(),
                   tenure(),
                   holder(),
-                  segment()));
+                  segment(),
+                  link()));
       default -> null;
     };
   }

@@ -39,17 +39,23 @@ final class AddressBook {
           Register.MAC.copyTo(MatchField.ARP_SHA),
           Register.ADDRESS.copyTo(MatchField.ARP_SPA));
 
+  /** Sets {@link Register#DIFFERENT} unless ARP names the MAC that it comes from. */
+  static final List<Action> CHECK_SENDER =
+      List.of(
+          Register.LEFT.set(0),
+          Register.LEFT.copyFrom(MatchField.ARP_SHA),
+          Register.RIGHT.copyFrom(MatchField.ETH_SRC),
+          Table.COMPARE.call());
+
   private AddressBook() {}
 
   static List<Rule> base() {
     return List.of(
         Table.FORWARD.rule(5, Packets.ARP, Table.ARP.call()),
         Table.ARP.rule(
+            0,
             Packets.ARP.with(MatchField.ARP_OP, Packets.ARP_REQUEST),
-            Register.LEFT.set(0),
-            Register.LEFT.copyFrom(MatchField.ARP_SHA),
-            Register.RIGHT.copyFrom(MatchField.ETH_SRC),
-            Table.COMPARE.call(),
+            CHECK_SENDER,
             Register.ADDRESS.copyFrom(MatchField.ARP_TPA),
             Table.ADDRESSES.call(),
             Table.ARP_REPLY.call()),
@@ -58,7 +64,7 @@ final class AddressBook {
         Table.ADDRESSES.rule(Match.ANY, Table.SHARED.call()),
         Table.ADDRESSES.rule(1, Register.NETWORK.is(0), Register.IDENTITY.set(Packets.EXIT_MAC)),
         Table.ARP_REPLY.rule(2, Register.DIFFERENT.is(1)),
-        Table.ARP_REPLY.rule(1, Register.MAC.is(0)),
+        Table.ARP_REPLY.rule(1, Register.MAC.is(0), Table.ASK_AROUND.call()),
         Table.ARP_REPLY.rule(0, Packets.ARP, INTO_REPLY, Action.IN_PORT));
   }
 

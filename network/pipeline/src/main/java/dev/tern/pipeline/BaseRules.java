@@ -14,6 +14,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Which switches hold which of {@link Pipeline#BASE}. A rule belongs to a {@link SwitchFeature} if
@@ -42,6 +43,9 @@ public final class BaseRules {
   static {
     OF_BALANCERS.removeAll(List.of(Table.REPIN, Table.MARKED));
   }
+
+  private static final Set<Rule.Key> OF_FLOODS =
+      Pipeline.FOR_FLOODS.stream().map(Rule::key).collect(Collectors.toSet());
 
   public static final List<BaseRule> ALL =
       Pipeline.BASE.stream()
@@ -74,6 +78,7 @@ public final class BaseRules {
             || requires(match, Register.LEAVING);
     return (ipv6 ? SwitchFeature.IPV6.bit() : 0)
         | (gateway ? SwitchFeature.GATEWAY.bit() : 0)
+        | (OF_FLOODS.contains(rule.key()) ? SwitchFeature.FLOODS.bit() : 0)
         | (OF_BALANCERS.contains(table) ? SwitchFeature.BALANCERS.bit() : 0);
   }
 

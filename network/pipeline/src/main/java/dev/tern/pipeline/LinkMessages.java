@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 final class LinkMessages {
   /** In {@link Table#ADMIT6}, above the rules that drop all else of the link. */
-  static final int PRIORITY = AntiSpoofing.PRIORITY + 2;
+  static final int PRIORITY = AntiSpoofing.PRIORITY + 3;
 
   static final Match NEIGHBOUR_SOLICITATION = message(Packets.NEIGHBOUR_SOLICITATION);
   static final Match NEIGHBOUR_ADVERTISEMENT = message(Packets.NEIGHBOUR_ADVERTISEMENT);
@@ -38,7 +38,7 @@ final class LinkMessages {
           .with(MatchField.UDP_DST, 547);
 
   /** In {@link Table#LINK}. What comes through an uplink is below. */
-  private static final int PORT_PRIORITY = 2;
+  static final int PORT_PRIORITY = 2;
 
   private LinkMessages() {}
 
@@ -53,12 +53,13 @@ final class LinkMessages {
         entrance(ROUTER_SOLICITATION),
         entrance(NEIGHBOUR_SOLICITATION, Table.SEGMENT_LINK.call()),
         entrance(DHCP_REQUEST),
-        Table.LINK.rule(PORT_PRIORITY + 1, Register.HUSHED.is(1)),
+        Table.LINK.rule(PORT_PRIORITY + 2, Register.HUSHED.is(1)),
         Table.TARGET.rule(
             0,
             NEIGHBOUR_SOLICITATION,
             Aliases.onNetwork(MatchField.ND_TARGET),
-            Table.ADDRESSES.call()),
+            Table.ADDRESSES.call(),
+            Table.UNANSWERED.call()),
         ownRouter(1, Match.ANY));
   }
 
@@ -100,16 +101,18 @@ final class LinkMessages {
             router == null ? null : new Bits(router.high(), router.low()));
     Action network = Register.NETWORK.set(subnet.network());
     List<Action> first =
-        port.segment() == null
+        port.segment() == null && !port.link().listens()
             ? List.of(network)
             : List.of(network, Register.SEAT.set(binding.seat()));
+    // An open port has a rule for all other MACs.
+    int priority = PORT_PRIORITY + (port.link().open() ? 1 : 0);
     return Stream.concat(Stream.of(port.mac()), pairs.stream().map(AddressPair::mac))
         .filter(mac -> mac != 0)
         .distinct()
         .map(
             mac ->
                 Table.LINK.rule(
-                    PORT_PRIORITY,
+                    priority,
                     AntiSpoofing.from(port, binding, mac),
                     first,
                     Table.MTU.call(),

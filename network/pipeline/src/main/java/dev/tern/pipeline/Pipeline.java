@@ -16,6 +16,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.pipeline.balancer.Balancing;
 import dev.tern.pipeline.core.Asking;
 import dev.tern.pipeline.core.Twins;
+import dev.tern.universal.SwitchFeature;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,13 @@ import java.util.stream.Stream;
  * yield rules with the same table, priority and match on one switch.
  */
 public final class Pipeline {
+  /** Those of {@link SwitchFeature#FLOODS}. */
+  static final List<Rule> FOR_FLOODS =
+      Stream.of(
+              Floods.base(), Screening.base(), Resolution.base(), OpenPort.base(), Listener.base())
+          .flatMap(List::stream)
+          .toList();
+
   /** The system tenant's rules. {@link BaseRules} says which of them a switch holds. */
   public static final List<UniversalRule> BASE =
       shared(
@@ -55,7 +63,8 @@ public final class Pipeline {
                   WayOut.base(),
                   Translations.base(),
                   PublicPrefixes.base(),
-                  Balancing.base())
+                  Balancing.base(),
+                  FOR_FLOODS)
               .flatMap(List::stream));
 
   public static final Recipe NO_RULES =

@@ -1,6 +1,7 @@
 package dev.tern.pipeline;
 
 import dev.tern.model.Extent.Site;
+import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -22,6 +24,7 @@ public final class PlainCompiler {
   private final SortedSet<Integer> span = new TreeSet<>();
   private final Map<Integer, SortedSet<Integer>> hostsOfGroup = new HashMap<>();
   private final Facts facts;
+  private final Map<Integer, SortedMap<Integer, Audience.Part>> audiences;
 
   /** Takes all the resources of one tenant, and builds no rule yet. */
   public PlainCompiler(Collection<? extends Resource> resources) {
@@ -34,6 +37,7 @@ public final class PlainCompiler {
       }
     }
     facts = Facts.among(resources);
+    audiences = Audience.among(resources, facts);
   }
 
   /**
@@ -62,9 +66,18 @@ public final class PlainCompiler {
     return compiler.span;
   }
 
-  /** Hands over each rule of one of the resources. */
+  /**
+   * Hands over each rule of one of the resources. A network's include those of its {@link
+   * Audience}.
+   */
   public void rulesOf(Resource resource, BiConsumer<UniversalRule, Cause> out) {
-    Recipe recipe = Pipeline.recipe(resource);
+    rulesOf(resource, Pipeline.recipe(resource), out);
+    if (resource.kind() == Kind.NETWORK && audiences.containsKey(resource.key())) {
+      audiences.get(resource.key()).values().forEach(part -> rulesOf(resource, part, out));
+    }
+  }
+
+  private void rulesOf(Resource resource, Recipe recipe, BiConsumer<UniversalRule, Cause> out) {
     List<Recipe.Fact> read = facts.readBy(recipe);
     var whole = new Cause(resource, 0);
     int place = 0;

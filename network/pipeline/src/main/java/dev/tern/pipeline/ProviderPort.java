@@ -111,7 +111,7 @@ record ProviderPort(
             Action.move(ETH_DST.slice(0, LOW_BITS), ETH_SRC.slice(0, LOW_BITS)),
             Action.set(ETH_DST, Packets.EXIT_MAC),
             NETWORK.set(BEYOND)),
-        Table.LOCATE.rule(out, HUSHED.set(0), Table.TO_SEGMENT.call()),
+        Table.LOCATE.rule(Switching.PORT_PRIORITY, out, HUSHED.set(0), Table.TO_SEGMENT.call()),
         Table.TO_SEGMENT.rule(0, out, restore, Segments.send(mark).toArray(Action[]::new)),
         Table.TO_SEGMENT.rule(1, toAnOutsideMac, restore, new Action.Clone(offer)),
         Table.TO_SEGMENT.rule(

@@ -62,6 +62,7 @@ record ProviderRouter(Subnet subnet, Port.Binding at) {
     // What has come in by the router's way out has no MAC yet.
     Rule fromOutside =
         Table.LOCATE.rule(
+            Switching.PORT_PRIORITY,
             inSubnet(Switching.to(subnet.network(), 0)),
             Action.set(ETH_DST, mac()),
             Table.LOCATE.call());
@@ -77,7 +78,11 @@ record ProviderRouter(Subnet subnet, Port.Binding at) {
     return List.of(
         UniversalRule.shared(subnet.tenant(), toTheOutside),
         Switching.located(
-            subnet.tenant(), 0, Switching.to(subnet.network(), mac()), at, atTheGateway),
+            subnet.tenant(),
+            Switching.PORT_PRIORITY + 1,
+            Switching.to(subnet.network(), mac()),
+            at,
+            atTheGateway),
         UniversalRule.shared(subnet.tenant(), fromOutside),
         answeringOnArrival(Packets.TCP_SYN_ACK),
         answeringOnArrival(Twins.twin(Packets.TCP_SYN_ACK)));
@@ -91,7 +96,7 @@ record ProviderRouter(Subnet subnet, Port.Binding at) {
     return UniversalRule.shared(
         subnet.tenant(),
         Table.LOCATE.rule(
-            1,
+            Switching.PORT_PRIORITY + 2,
             Switching.to(subnet.network(), mac())
                 .and(synAck)
                 .and(Register.ARRIVING.is(1))

@@ -39,6 +39,19 @@ final class Routing {
 
   private static final Slice NETWORK = Register.NETWORK.lowBits(NETWORK_BITS);
 
+  /** A next hop that is no port keeps the MAC that is loaded. */
+  static final List<Action> TO_NEXT_HOP =
+      List.of(
+          Register.LEFT.set(0),
+          Register.RIGHT.set(0),
+          Register.LEFT.copyFrom(Register.MTU),
+          Table.MTU.call(),
+          Register.RIGHT.copyFrom(Register.MTU),
+          Table.NARROWER.call(),
+          Table.ADDRESSES.call(),
+          Register.MAC.copyTo(MatchField.ETH_DST),
+          Table.FILTER.call());
+
   private Routing() {}
 
   static List<Rule> base() {
@@ -60,17 +73,7 @@ final class Routing {
             move(NETWORK, SOURCE_NETWORK),
             Table.MTU.call(),
             Table.NEXT_HOP.call()),
-        Table.REWRITE.rule(
-            Match.ANY,
-            Register.LEFT.set(0),
-            Register.RIGHT.set(0),
-            Register.LEFT.copyFrom(Register.MTU),
-            Table.MTU.call(),
-            Register.RIGHT.copyFrom(Register.MTU),
-            Table.NARROWER.call(),
-            Table.ADDRESSES.call(),
-            Register.MAC.copyTo(MatchField.ETH_DST),
-            Table.FILTER.call()),
+        Table.REWRITE.rule(0, Match.ANY, TO_NEXT_HOP),
         Table.ARRIVE.rule(
             1,
             Match.ANY.with(

@@ -77,7 +77,7 @@ final class SharedAddresses {
             Action.set(Register.IDENTITY.bits(ETH_DST.bits(), Short.SIZE), 0)),
         Table.SHARER.rule(1, Packets.ARP, Asking.ask(Question.ANNOUNCED)),
         Asking.resume(Question.HOLDS, Packets.ARP, probe),
-        Table.ARP.rule(PROBES_ANSWER, Asking.ask(Question.HOLDS)),
+        Table.ARP.rule(1, PROBES_ANSWER, Asking.ask(Question.HOLDS)),
         Table.SHARER.rule(1, VRRP, pass),
         // A guest with a virtual MAC hears only multicasts on that device.
         Table.PAIRS.rule(2, VRRP, Action.set(ETH_DST, VRRP_MAC)),

@@ -48,6 +48,10 @@ final class WayOut {
   private static final List<Cidr> LOCAL =
       List.of(new Cidr(0x7f00_0000, 8), new Cidr(0xa9fe_0000, 16), new Cidr(0xe000_0000, 3));
 
+  /** For what has come in. */
+  static final List<Action> TO_NEXT_HOP =
+      List.of(Table.ADDRESSES.call(), Register.MAC.copyTo(MatchField.ETH_DST), Table.SIZE.call());
+
   private WayOut() {}
 
   static List<Rule> base() {
@@ -81,10 +85,8 @@ final class WayOut {
                 Table.REWRITE.rule(
                     1,
                     Register.TRANSLATING.is(1),
-                    Register.IDENTITY.set(0),
-                    Table.ADDRESSES.call(),
-                    Register.MAC.copyTo(MatchField.ETH_DST),
-                    Table.SIZE.call()),
+                    List.of(Register.IDENTITY.set(0)),
+                    TO_NEXT_HOP.toArray(Action[]::new)),
                 // The next hop may be another address of this very switch.
                 Table.SIZED.rule(
                     LEAVING.is(1), Action.CT_CLEAR, Table.FLAGS.call(), Table.OUTSIDE.call()),
@@ -169,7 +171,7 @@ final class WayOut {
             Table.ROUTE.rule(ROUTER.is(router.key()), ADDRESS.set(0), Table.HOP.call())),
         Switching.located(
             router.tenant(),
-            0,
+            Switching.PORT_PRIORITY,
             Switching.to(router.key(), Packets.EXIT_MAC),
             at,
             List.of(

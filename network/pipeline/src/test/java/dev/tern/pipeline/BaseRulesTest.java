@@ -3,6 +3,8 @@ package dev.tern.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.pipeline.core.Table;
 import dev.tern.universal.SwitchFeature;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,6 +36,20 @@ class BaseRulesTest {
     assertThat(held(saved))
         .containsExactly(
             with(SwitchFeature.IPV6), with(), with(SwitchFeature.IPV6, SwitchFeature.GATEWAY));
+
+    saved.accept("[{'op':'patch','kind':'network','tenant':'t','name':'n','broadcast':true}]");
+    assertThat(held(saved).subList(0, 2))
+        .containsExactly(with(SwitchFeature.IPV6, SwitchFeature.FLOODS), with());
+  }
+
+  /** Without it, so many tenants' uses would run into each other. */
+  @Test
+  void aSwitchCountsTheUsersOfEachFeatureApart() {
+    long ofOneTenant = 10_000 * SwitchFeature.uses(Table.ASK_AROUND.rule(Match.ANY).encode());
+    for (int tenants = 1; tenants <= 32_232; tenants++) {
+      assertThat(SwitchFeature.withUsers(2L * tenants * SwitchFeature.users(ofOneTenant)))
+          .isEqualTo(SwitchFeature.FLOODS.bit());
+    }
   }
 
   private static List<List<EncodedRule>> held(Saved saved) {

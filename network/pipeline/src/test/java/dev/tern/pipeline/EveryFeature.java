@@ -98,8 +98,17 @@ public final class EveryFeature {
           [{'op':'put','kind':'router','tenant':'t','name':'lab'},
            {'op':'patch','kind':'subnet','tenant':'t','name':'lab','router':'lab'}]""");
 
+  private static final List<String> FLOODS =
+      List.of(
+          """
+          [{'op':'patch','kind':'network','tenant':'t','name':'n','broadcast':true},
+           {'op':'patch','kind':'subnet','tenant':'t','name':'s','dhcp':false},
+           {'op':'patch','kind':'port','tenant':'t','name':'b','anti_spoofing':false},
+           {'op':'patch','kind':'port','tenant':'t','name':'a','migrating_to':'hv-3',
+            'allowed_address_pairs':[{'ip':'10.0.1.200'},{'ip':'fd00::200'}]}]""");
+
   public static final List<String> CHANGES =
-      Stream.of(IPV4, IPV6, BALANCERS, PROVIDERS).flatMap(List::stream).toList();
+      Stream.of(IPV4, IPV6, BALANCERS, PROVIDERS, FLOODS).flatMap(List::stream).toList();
 
   private EveryFeature() {}
 }

@@ -7,7 +7,9 @@ import dev.tern.model.Extent;
 import dev.tern.model.Resource;
 import dev.tern.node.Sha256;
 import dev.tern.openflow.MatchField;
+import dev.tern.universal.UniversalRule;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +96,43 @@ class RuleBoundsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'anti_spoofing':false,'filtered':false",
+        "'allowed_address_pairs':[{'ip':'fd00::9','mac':'00:00:5e:00:02:01'}]",
+        "'allowed_address_pairs':[{'ip':'10.0.0.128/25'}]",
+        "'enabled':true"
+      })
+  void floodsKeepWithinTheirExtentsAndTheEstimate(String fields) {
+    saved.accept(
+        """
+        [{'op':'patch','kind':'network','tenant':'t','name':'n','broadcast':true},
+         {'op':'patch','kind':'subnet','tenant':'t','name':'s','cidr6':'fd00::/64','dhcp':false,'metadata':true},
+         {'op':'delete','kind':'port','tenant':'t','name':'b'},
+         {'op':'patch','kind':'security_group','tenant':'t','name':'g','rules':[]},
+         {'op':'patch','kind':'port','tenant':'t','name':'a',%s}]"""
+            .formatted(fields));
+    List<Resource> resources = saved.resourcesOf("t");
+    Facts facts = Facts.among(resources);
+    Stream<Recipe> parts =
+        Audience.among(resources, facts).values().stream().flatMap(each -> each.values().stream());
+    assertThat(Stream.concat(parts, resources.stream().map(Pipeline::recipe)))
+        .allSatisfy(
+            recipe -> {
+              List<Recipe.Fact> read = facts.readBy(recipe);
+              assertThat(recipe.spanRules(read)).hasSizeLessThanOrEqualTo(recipe.mostShared());
+              assertThat(recipe.sites())
+                  .allMatch(site -> recipe.localRules(site, read).size() <= recipe.mostLocal());
+            });
+    RuleEstimate estimate = RuleEstimate.of(resources);
+    List<UniversalRule> rules = PlainCompiler.compile(resources).rules();
+    assertThat(rules.stream().filter(UniversalRule.Local.class::isInstance).count())
+        .isLessThanOrEqualTo(estimate.perSwitch() - estimate.toJoin());
+    assertThat(rules.stream().filter(rule -> !(rule instanceof UniversalRule.Local)).count())
+        .isLessThanOrEqualTo(estimate.toJoin() + estimate.laterPerSwitch());
+  }
+
   /**
    * The digest is that of the rules before there was IPv6. Another change to them needs a new one.
    */
@@ -111,7 +150,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("d06ac812d91faea9");
+        .isEqualTo("547d64365eff0637");
   }
 
   /** Stored logs were accepted and refused by these figures. */

@@ -34,7 +34,9 @@ public final class InterfaceMap {
    */
   public static final int ADMIT = 1;
 
-  /** The tables up to this one are kept for the agent's other jobs. */
+  /**
+   * The tables from {@link Question#ANSWERED} up to this one are kept for the agent's other jobs.
+   */
   private static final int LAST = 249;
 
   /** The controllers'. Its one rule says what the others stand for, and the agent only reads it. */
@@ -159,6 +161,6 @@ public final class InterfaceMap {
   }
 
   public static boolean hasTable(int table) {
-    return table >= FROM && table <= LAST;
+    return table >= Question.ANSWERED && table <= LAST;
   }
 }

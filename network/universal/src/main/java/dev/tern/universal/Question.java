@@ -25,6 +25,8 @@ public enum Question {
   NEIGHBOUR_FOUND(3),
   /** The packet exceeds {@link #MTU}. */
   TOO_LARGE(4),
+  /** A frame is copied to many ports. The note has how many. It shares its code with the next. */
+  FLOODED(5),
   /** Never asked. The agent resumes with it to send an ICMP error back the way a packet came. */
   ERROR(5),
   /** A ping needs another id to leave, or the answer to it needs the guest's id back. */
@@ -104,6 +106,24 @@ public enum Question {
   /** The agent's. Loads the {@link #MAC} of an {@link #ADDRESS} behind an uplink. */
   public static final int NEIGHBOURS = 243;
 
+  /**
+   * The agent's. Loads the {@link #MAC} of an address that no port has on its {@link #NETWORK}, but
+   * that a guest has answered for. IPv4 has the {@link #ADDRESS}, and IPv6 is where a {@link Quote}
+   * has its remote end.
+   */
+  public static final int ANSWERED = 239;
+
+  /**
+   * With {@link #NEIGHBOUR_WANTED} for such an address: the IPv4 address of the router that asks.
+   */
+  public static final Slice ASKING_ROUTER = MatchField.REG6.all();
+
+  /** Set if a question is about an uplink's neighbour, and not about such an address. */
+  public static final Slice LEAVING = MatchField.REG4.slice(15, 1);
+
+  /** With {@link #NEIGHBOUR_FOUND}, the destination of what a guest has answered or announced. */
+  public static final long NEWS_MAC = 0x0274_7208_0001L;
+
   /** The agent's. Sets {@link #HUSHED} for a port whose shared address another has announced. */
   public static final int STANDBY = 244;
 
@@ -176,7 +196,7 @@ public enum Question {
 
   public static @Nullable Question in(PacketIn packet) {
     long asked = packet.get(CODE);
-    return Stream.of(values()).filter(each -> each.code == asked).findAny().orElse(null);
+    return Stream.of(values()).filter(each -> each.code == asked).findFirst().orElse(null);
   }
 
   private static Match arp(int operation) {

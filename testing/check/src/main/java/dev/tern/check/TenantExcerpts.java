@@ -4,6 +4,7 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Extent.Site;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.pipeline.Audience;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe.Source;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -50,6 +51,10 @@ final class TenantExcerpts {
         return null;
       }
       long id = Source.id(Kind.PORT, record.key());
+      if (listens(resources.get(id))
+          || (record instanceof ConfigRecord.Put(Resource now) && listens(now))) {
+        return null; // Its network's floods depend on all its ports.
+      }
       changed.add(id);
       sitesOfPort(resources.get(id)).forEach(site -> switches.add(site.switchKey()));
       if (record instanceof ConfigRecord.Put(Resource port)) {
@@ -80,6 +85,10 @@ final class TenantExcerpts {
       notPorts.add(id);
     }
     sitesOfPort(resource).forEach(site -> portsAt(site).add(id));
+  }
+
+  private static boolean listens(@Nullable Resource resource) {
+    return resource != null && Audience.has(resource);
   }
 
   private LongSet portsAt(Site site) {

@@ -46,6 +46,9 @@ class ExportRoundTripTest {
           """
           [{"cidr6": "2001:db8:N::/64", "pool6": "2001:db8:N:100::/56"},
            {"cidr": "203.0.113.0/24", "pool": "203.0.113.0/27"}]""",
+          Kind.NETWORK,
+          """
+          [{"broadcast": true}]""",
           Kind.ROUTER,
           """
           [{"routes": [{"destination": "fd00:ff::/64", "nexthop": "fd00::N"}]}]""",
@@ -59,7 +62,8 @@ class ExportRoundTripTest {
                           {"direction": "egress", "remote_cidr": "fd00:N::/64"}]}]""",
           Kind.PORT,
           """
-          [{"locked": true}, {"iface_id": "00N"}, {"network_names_only": true}]""");
+          [{"locked": true}, {"iface_id": "00N"}, {"network_names_only": true},
+           {"anti_spoofing": false, "filtered": false, "allowed_address_pairs": []}]""");
 
   /** Only an operator could put it back. */
   private static final String PROVIDER_NETWORK =

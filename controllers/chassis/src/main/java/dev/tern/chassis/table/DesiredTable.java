@@ -26,7 +26,7 @@ public final class DesiredTable {
   /** Without the {@link #featureRules}, which may be loaded last. */
   private long digest;
 
-  private long uses;
+  private long users;
 
   /** Null while only spans name the switch: its own record comes on another stream. */
   @Nullable SwitchPut record;
@@ -62,7 +62,7 @@ public final class DesiredTable {
       case Update update -> {
         int before = features();
         digest += update.moved();
-        uses += update.uses();
+        users += update.users();
         if (listener != null && record != null) {
           listener.updated(key, withFeatureRules(update, before));
         }
@@ -71,7 +71,7 @@ public final class DesiredTable {
   }
 
   private int features() {
-    return SwitchFeature.inUse(uses);
+    return SwitchFeature.withUsers(users);
   }
 
   /** A feature's rules come with its first use, and go with its last. */

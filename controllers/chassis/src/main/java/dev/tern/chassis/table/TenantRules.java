@@ -1,6 +1,7 @@
 package dev.tern.chassis.table;
 
 import static dev.tern.chassis.table.DesiredTable.digestOf;
+import static dev.tern.universal.SwitchFeature.users;
 
 import dev.tern.chassis.table.Update.Span;
 import dev.tern.openflow.EncodedRule;
@@ -162,7 +163,7 @@ final class TenantRules {
             output.number(),
             key,
             -flushedDigest - share.flushedDigest,
-            -flushedUses - share.flushedUses,
+            -users(flushedUses) - users(share.flushedUses),
             edits,
             span,
             Span.LEAVES));
@@ -188,7 +189,13 @@ final class TenantRules {
       long moved = sharedDigest - flushedDigest;
       var common =
           new Update(
-              output.number(), key, moved, uses - flushedUses, List.of(edit), span, Span.STAYS);
+              output.number(),
+              key,
+              moved,
+              users(uses) - users(flushedUses),
+              List.of(edit),
+              span,
+              Span.STAYS);
       for (TenantOnSwitch share : shares.values()) {
         if (!share.changed && share.table != null) {
           output.change(share.table, common);
@@ -217,11 +224,17 @@ final class TenantRules {
       output.change(
           table,
           new Update(
-              output.number(), key, sharedDigest + own, uses + share.uses, all, width, Span.JOINS));
+              output.number(),
+              key,
+              sharedDigest + own,
+              users(uses) + users(share.uses),
+              all,
+              width,
+              Span.JOINS));
     } else {
       long moved = sharedDigest - flushedDigest + own - share.flushedDigest;
       if (moved != 0) {
-        long used = uses - flushedUses + share.uses - share.flushedUses;
+        long used = users(uses) - users(flushedUses) + users(share.uses) - users(share.flushedUses);
         output.change(
             table, new Update(output.number(), key, moved, used, edits, width, Span.STAYS));
       }

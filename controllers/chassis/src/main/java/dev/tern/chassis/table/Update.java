@@ -20,7 +20,7 @@ public final class Update implements TableChange {
   private final long group;
   private final int tenant;
   private final long moved;
-  private final long uses;
+  private final long users;
   private final List<RuleEdit> edits;
   private final int width;
   private final Span span;
@@ -32,11 +32,11 @@ public final class Update implements TableChange {
   private @Nullable Delta delta;
 
   Update(
-      long group, int tenant, long moved, long uses, List<RuleEdit> edits, int width, Span span) {
+      long group, int tenant, long moved, long users, List<RuleEdit> edits, int width, Span span) {
     this.group = group;
     this.tenant = tenant;
     this.moved = moved;
-    this.uses = uses;
+    this.users = users;
     this.edits = edits;
     this.width = width;
     this.span = span;
@@ -60,12 +60,12 @@ public final class Update implements TableChange {
       all.add(RuleEdit.NONE);
     }
     all.addAll(more);
-    return new Update(group, tenant, moved + movedByThose, uses, all, width, span);
+    return new Update(group, tenant, moved + movedByThose, users, all, width, span);
   }
 
-  /** By how much it moves the table's uses of {@link SwitchFeature}s. */
-  long uses() {
-    return uses;
+  /** By how much it moves the table's users of {@link SwitchFeature}s. */
+  long users() {
+    return users;
   }
 
   public long group() {

@@ -67,6 +67,7 @@ final class DependantDrafts {
         reachIpv6Subnets(drafts.of(Kind.NETWORK).get(i));
       }
       reachProviderSubnets(drafts.of(Kind.NETWORK).get(i));
+      reachIfBroadcastChanges(drafts.of(Kind.NETWORK).get(i));
     }
     Balancers.reach(drafts, store);
   }
@@ -115,6 +116,17 @@ final class DependantDrafts {
         if (moved) {
           store.referrers(subnet).forEach(port -> drafts.reach(port, network));
         }
+      }
+    }
+  }
+
+  /** Its ports repeat that. */
+  private void reachIfBroadcastChanges(Draft network) {
+    if (network.continued() instanceof Network old
+        && network.live
+        && old.broadcast() != network.fields().getOr(NetworkSchema.BROADCAST, false)) {
+      for (Draft subnet : List.copyOf(drafts.dependants(network))) {
+        var _ = drafts.dependants(subnet);
       }
     }
   }

@@ -516,7 +516,7 @@ final class RewriteEstimate {
   private boolean sameRules(Resource before, Resource after) {
     return before
             instanceof
-            Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, Port.Options(_, _, _, _, _, _))
+            Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, Port.Options(_, _, _, _, _, _, _))
         ? sameAddress((Port) before, (Port) after) && sameLocation((Port) before, (Port) after)
         : store.sameFields(before, after);
   }
@@ -543,6 +543,7 @@ final class RewriteEstimate {
     int networkBefore = networksBefore.getOrDefault(old.subnet(), Resource.NO_KEY);
     return (old.binding() == null) == (now.binding() == null)
         && Objects.equals(old.segment(), now.segment())
+        && old.link().equals(now.link())
         && old.enabled() == now.enabled()
         && old.mac() == now.mac()
         && Objects.equals(old.ip6(), now.ip6())

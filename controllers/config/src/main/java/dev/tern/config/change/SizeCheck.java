@@ -4,16 +4,19 @@ import dev.tern.config.field.Limits;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.schema.Access;
+import dev.tern.config.schema.NetworkSchema;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.RuleEstimate;
 import dev.tern.config.store.Store;
 import dev.tern.config.table.SmallMap;
 import dev.tern.model.Kind;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Tenant;
 import dev.tern.node.Feature;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a change's end state to quotas and limits. Only growth is refused, so a tenant whose quota
@@ -51,6 +54,9 @@ final class SizeCheck {
         try {
           if (isNew(draft)) {
             checkCount(draft, resource, store.count(resource.tenant(), resource.kind()));
+          }
+          if (resource instanceof Port port) {
+            checkFloods(port, draft.continued());
           }
           if (resource.kind().inTenant() && !checked.containsKey(resource.tenant())) {
             checked.put(resource.tenant(), 0);
@@ -160,6 +166,37 @@ final class SizeCheck {
     if (above && Feature.LATER_RULES_COUNTED.at(level) && new RuleGrowth(tenant, drafts).adds()) {
       throw tooManyRules("too many rules");
     }
+  }
+
+  /** A gateway may take the tenant a little further, since no failover can be refused. */
+  private void checkFloods(Port port, @Nullable Resource before) {
+    RuleEstimate estimate = store.holdings(port.tenant()).estimate();
+    if (!estimate.floods()) {
+      return;
+    }
+    boolean listens = port.link().listens();
+    for (Port.Binding at : port.bindings()) {
+      boolean comes =
+          !(before instanceof Port old
+              && (old.link().listens() || !listens)
+              && old.bindings().stream().anyMatch(had -> had.switchKey() == at.switchKey()));
+      if (comes && estimate.switches() > Limits.SWITCHES_WITH_FLOODS) {
+        throw tooWideToFlood("be on at most " + Limits.SWITCHES_WITH_FLOODS + " switches");
+      }
+      if (comes
+          && listens
+          && estimate.listenersOn(at.switchKey()) > Limits.PORTS_ON_A_SWITCH_WITH_FLOODS) {
+        throw tooWideToFlood(
+            "have at most " + Limits.PORTS_ON_A_SWITCH_WITH_FLOODS + " such ports on one switch");
+      }
+    }
+  }
+
+  private static Refusal tooWideToFlood(String limit) {
+    return new Refusal(
+            Code.TOO_LARGE,
+            "a tenant with broadcast, or with a port that has no anti-spoofing, may " + limit)
+        .in(NetworkSchema.BROADCAST);
   }
 
   private static Refusal tooManyRules(String howMany) {

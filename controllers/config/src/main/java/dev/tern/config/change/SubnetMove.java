@@ -70,6 +70,7 @@ final class SubnetMove {
     // Drafts would reach each port up to twice.
     if (from.provider() != null
         || state.store.segmentUnder(move.toNetwork) != null
+        || state.store.broadcasts(move.toNetwork) != state.store.broadcasts(from.network())
         || move.before.isEmpty()
         || 2 * move.before.size() > Limits.RESOURCES_PER_CHANGE) {
       return null;

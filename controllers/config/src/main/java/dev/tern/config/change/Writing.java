@@ -150,6 +150,11 @@ record Writing(Resolver resolver, Draft draft, int tenant, long revision) implem
   }
 
   @Override
+  public boolean broadcasts(int network) {
+    return resolver.store().broadcasts(network);
+  }
+
+  @Override
   public OutsideAddress routerOnSegment(
       ExternalNetwork segment, ExternalNetwork.Range range, int ip) {
     return resolver.outsideAddresses().ofRouter(this, segment, range, ip);

@@ -43,6 +43,15 @@ public final class Limits {
   public static final int ROUTES_PER_ROUTER = 1_000;
   public static final int PAIRS_PER_PORT = 10;
   public static final int EARLIER_SOURCES = 15;
+
+  /**
+   * Of a tenant that has floods. Open vSwitch has 64 KB of actions and 4,096 look-ups for all of a
+   * frame's copies. An announcement makes two for each switch, of about 90 bytes each.
+   */
+  public static final int SWITCHES_WITH_FLOODS = 320;
+
+  public static final int PORTS_ON_A_SWITCH_WITH_FLOODS = 256;
+
   public static final int LISTENERS = 16;
   public static final int CHECK_PATH_LENGTH = 255;
   public static final int DNS_SERVERS = 5;

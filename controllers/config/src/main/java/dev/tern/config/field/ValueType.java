@@ -154,7 +154,8 @@ public record ValueType<T>(
                       ? range.first().toString()
                       : range.toString())
           .with("pattern", "^(" + OCTETS + "|" + HEXTETS + ")(/[0-9]{1,3})?$")
-          .ipv6If(range -> range.first().isV6());
+          .ipv6If(range -> range.first().isV6())
+          .needing(FeatureLevel.STEADY, range -> range.first().isV6() && range.single());
 
   private static ValueType<IpAddress> ip6(Function<String, IpAddress> parse) {
     return text(
@@ -287,7 +288,8 @@ public record ValueType<T>(
         encode,
         decode,
         describe,
-        value -> which.test(value) ? needed : FeatureLevel.FIRST);
+        value ->
+            Math.max(level.applyAsInt(value), which.test(value) ? needed : FeatureLevel.FIRST));
   }
 
   private static ObjectNode keyword(String name, String value) {

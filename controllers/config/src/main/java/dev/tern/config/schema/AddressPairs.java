@@ -24,24 +24,15 @@ public final class AddressPairs {
   static final Field<Cidr> IP =
       PAIR.value(0, "ip", ValueType.IP_OR_RANGE, AddressPair::range)
           .required()
-          .about("An IPv4 address, or a range such as 0.0.0.0/0 or ::/0.");
+          .about("An address, or a range such as 0.0.0.0/0 or ::/0.");
   static final Field<Long> MAC =
       PAIR.value(1, "mac", ValueType.MAC, pair -> pair.mac() == 0 ? null : pair.mac())
           .about("By default the port's own.");
 
   private AddressPairs() {}
 
-  static void check(Fields pair) {
-    Cidr range = pair.require(IP);
-    if (range.first().isV6() && range.single()) {
-      throw Refusal.invalid(
-              "shared IPv6 addresses are not supported; an appliance may have a range, such as a /64")
-          .in(IP);
-    }
-  }
-
   /** Every earlier port of the change must be in the store. */
-  static List<AddressPair> of(Written it) {
+  static List<AddressPair> of(Written it, boolean broadcast) {
     List<Fields> given = it.fields().getOr(PortSchema.PAIRS, List.of());
     if (given.isEmpty()) {
       return List.of();
@@ -59,8 +50,18 @@ public final class AddressPairs {
                     + " has no cidr6")
             .in(PortSchema.PAIRS);
       }
+      if (pair.range().first().isV6() && pair.single() && !broadcast) {
+        throw Refusal.invalid(
+                "a single IPv6 address in a pair needs a network with broadcast; an appliance may have a range, such as a /64")
+            .in(PortSchema.PAIRS);
+      }
       if (distinct.add(pair)) {
-        boolean first = pair.single() && slotted.add(pair.range());
+        // With broadcast, the guest that has an address answers for it under its port's MAC.
+        boolean shared =
+            pair.single()
+                && !pair.range().first().isV6()
+                && !(broadcast && (pair.mac() == 0 || pair.mac() == it.get(PortSchema.MAC)));
+        boolean first = shared && slotted.add(pair.range());
         pairs.add(first ? new AddressPair(pair.range(), pair.mac(), slot(it, pair.range())) : pair);
       }
     }

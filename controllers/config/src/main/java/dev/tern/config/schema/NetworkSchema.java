@@ -43,6 +43,15 @@ public final class NetworkSchema extends Schema<Network> {
           .noColumn()
           .about("Its guests are on that physical segment. Given only when the network is made.");
 
+  public static final Field<Boolean> BROADCAST =
+      FIELDS
+          .value(2, "broadcast", ValueType.FLAG, network -> network.broadcast() ? true : null)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
+          .since(FeatureLevel.STEADY)
+          .noColumn()
+          .about(
+              "Broadcast, multicast and link-local packets reach its ports. Absent while it is off.");
+
   static final NetworkSchema INSTANCE = new NetworkSchema();
 
   private NetworkSchema() {
@@ -52,13 +61,18 @@ public final class NetworkSchema extends Schema<Network> {
   @Override
   public Network build(Written it) {
     ExternalNetwork outside = ProviderNetworks.segmentOfNetwork(it);
+    boolean broadcast = it.fields().getOr(BROADCAST, false);
+    if (broadcast && outside != null) {
+      throw ProviderNetworks.notYet("broadcast", BROADCAST);
+    }
     return new Network(
         it.tenant(),
         it.key(),
         it.name(),
         it.revision(),
         outside != null ? outside.mtu() : it.hasGuests() ? it.get(MTU) : 0,
-        outside == null ? null : PhysicalSegment.of(outside));
+        outside == null ? null : PhysicalSegment.of(outside),
+        broadcast);
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.tern.model.Cidr;
 import dev.tern.model.Instance;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
+import dev.tern.model.LinkLayer;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
 import dev.tern.model.RateLimits;
@@ -108,6 +109,14 @@ public final class PortSchema extends Schema<Port> {
           .value(6, "filtered", ValueType.FLAG, Port::filtered)
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byBecoming(true))
           .byDefault(true);
+  static final Field<Boolean> ANTI_SPOOFING =
+      FIELDS
+          .value(24, "anti_spoofing", ValueType.FLAG, port -> port.link().open() ? false : null)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
+          .since(FeatureLevel.STEADY)
+          .noColumn()
+          .about(
+              "With false, which needs filtered: false, the port may use any MAC and IP on its network. Absent while it is on.");
   public static final Field<Boolean> ENABLED =
       FIELDS
           .value(7, "enabled", ValueType.FLAG, Port::enabled)
@@ -128,7 +137,7 @@ public final class PortSchema extends Schema<Port> {
               AddressPairs.PAIR,
               Limits.PAIRS_PER_PORT,
               Port::pairs,
-              AddressPairs::check,
+              pair -> pair.require(AddressPairs.IP),
               _ -> {})
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval())
           .since(FeatureLevel.GUESTS)
@@ -302,6 +311,7 @@ public final class PortSchema extends Schema<Port> {
     for (Fields pair : it.fields().getOr(PAIRS, List.of())) {
       checkMac(it, pair.getOr(AddressPairs.MAC, 0L), PAIRS);
     }
+    LinkLayer link = link(it);
     return new Port(
         it.tenant(),
         it.key(),
@@ -315,7 +325,7 @@ public final class PortSchema extends Schema<Port> {
         it.get(FILTERED),
         it.get(ENABLED),
         null,
-        AddressPairs.of(it),
+        AddressPairs.of(it, link.broadcast()),
         null,
         List.of(),
         new Port.Options(
@@ -328,7 +338,27 @@ public final class PortSchema extends Schema<Port> {
             it.fields().get(IP6),
             /* tenure= */ 0,
             /* holder= */ 0,
-            ProviderNetworks.segmentOfPort(it)));
+            ProviderNetworks.segmentOfPort(it),
+            link));
+  }
+
+  private static LinkLayer link(Written it) {
+    var subnet = (Subnet) it.saved(Kind.SUBNET, it.keyOf(SUBNET));
+    boolean open = !it.fields().getOr(ANTI_SPOOFING, true);
+    if (open && subnet.provider() != null) {
+      throw ProviderNetworks.notYet("a port with no anti-spoofing", ANTI_SPOOFING);
+    }
+    if (open && it.get(FILTERED)) {
+      throw Refusal.invalid(
+              "a port with no anti-spoofing cannot be filtered; give it filtered: false")
+          .in(ANTI_SPOOFING);
+    }
+    if (open && !it.fields().getOr(PAIRS, List.of()).isEmpty()) {
+      throw Refusal.invalid("a port with no anti-spoofing may use any address, so it has no pairs")
+          .in(PAIRS);
+    }
+    boolean broadcast = it.broadcasts(subnet.network());
+    return open || broadcast ? new LinkLayer(open, broadcast) : LinkLayer.NONE;
   }
 
   private static RateLimits limits(Fields given) {

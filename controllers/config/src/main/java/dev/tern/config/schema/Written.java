@@ -100,6 +100,8 @@ public interface Written {
   /** The external network that the guests of this network are on, if any. */
   @Nullable ExternalNetwork segmentUnder(int network);
 
+  boolean broadcasts(int network);
+
   boolean byOperator();
 
   /** Gives a subnet's router this address on its physical segment, and a gateway. */

@@ -5,6 +5,7 @@ import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.FloatingIp;
 import dev.tern.model.IpAddress;
+import dev.tern.model.LinkLayer;
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.Network;
 import dev.tern.model.OutsideAddress;
@@ -53,10 +54,17 @@ public final class RuleEstimate {
   private static final int LOCAL_PER_SEGMENT_PAIR = 5;
   private static final int LOCAL_PER_SEGMENT_ROUTER = 20;
   private static final int SHARED_PER_SEGMENT = 5;
+  private static final int SHARED_PER_OPEN_PORT = 10;
+  private static final int SHARED_PER_BROADCAST = 2;
+  private static final int SHARED_PER_ANNOUNCER = 4;
+  private static final int LOCAL_PER_OPEN_PORT = 13;
+  private static final int LOCAL_PER_LISTENER = 4;
+  private static final int LOCAL_PER_LISTENER6 = 2;
 
   /** These stand in for a group or a switch in {@link #counts}; no key is below 1. */
   public static final int ANY_GROUP = 0;
 
+  private static final int LISTENING = -1;
   private static final int SWITCHES = -1;
   private static final int RULES = -2;
   private static final int LATER = -3;
@@ -109,6 +117,9 @@ public final class RuleEstimate {
   private long seats;
   private int ipv6Subnets;
 
+  /** The bound ports that get floods. */
+  private int listeners;
+
   RuleEstimate() {
     edition = SharedTable.newEdition();
   }
@@ -126,6 +137,7 @@ public final class RuleEstimate {
     seatsOfMigrations = other.seatsOfMigrations;
     peakOnASwitch = other.peakOnASwitch;
     ipv6Subnets = other.ipv6Subnets;
+    listeners = other.listeners;
     filters = other.filters;
     placedFilters = other.placedFilters;
     laterShared = other.laterShared;
@@ -250,6 +262,10 @@ public final class RuleEstimate {
     return servingSubnets > 0;
   }
 
+  public boolean floods() {
+    return listeners > 0;
+  }
+
   public boolean hasIpv6() {
     return ipv6Subnets > 0;
   }
@@ -285,6 +301,11 @@ public final class RuleEstimate {
 
   public int portsOn(int switchKey) {
     return (int) counts.number(place(ANY_GROUP, switchKey));
+  }
+
+  /** Those of them that get floods. */
+  public int listenersOn(int switchKey) {
+    return (int) counts.number(place(LISTENING, switchKey));
   }
 
   public int switchesOf(int group) {
@@ -337,7 +358,9 @@ public final class RuleEstimate {
       case Port port ->
           port.binding() == null
               ? 0
-              : SHARED_PER_PORT * (1 + port.pairs().size()) + (port.ip6() == null ? 0 : 1);
+              : SHARED_PER_PORT * (1 + port.pairs().size())
+                  + (port.ip6() == null ? 0 : 1)
+                  + sharedForFloods(port);
       case Subnet subnet ->
           SHARED_PER_SUBNET
               + (subnet.services().any() ? SHARED_PER_SERVICES : 0)
@@ -345,13 +368,32 @@ public final class RuleEstimate {
               + (subnet.provider() == null ? 0 : SHARED_PER_SEGMENT);
       case Router router ->
           router.routes().size() + (router.outsideAddress() == null ? 0 : SHARED_PER_OUTLET);
-      case Network network -> network.mtuOrDefault() == Network.DEFAULT_MTU ? 0 : SHARED_PER_MTU;
+      case Network network ->
+          (network.mtuOrDefault() == Network.DEFAULT_MTU ? 0 : SHARED_PER_MTU)
+              + (network.broadcast() ? SHARED_PER_BROADCAST : 0);
       case LoadBalancer balancer ->
           SHARED_PER_BALANCER
               + SHARED_PER_LISTENER * balancer.listeners().size()
               + SHARED_PER_MEMBER * balancer.members().size();
       case Switch _, Tenant _, ExternalNetwork _, SecurityGroup _, FloatingIp _ -> 0;
     };
+  }
+
+  /** Each port counts as if it were the first to need its network's rules. */
+  private static int sharedForFloods(Port port) {
+    LinkLayer link = port.link();
+    return (link.broadcast() && port.ip6() != null ? 1 : 0)
+        + (link.open()
+            ? SHARED_PER_OPEN_PORT
+            : link.broadcast() && !port.pairs().isEmpty() ? SHARED_PER_ANNOUNCER : 0);
+  }
+
+  private static int localForFloods(Port port) {
+    return !port.link().listens()
+        ? 0
+        : LOCAL_PER_LISTENER * (1 + port.pairs().size())
+            + (port.ip6() == null ? 0 : LOCAL_PER_LISTENER6)
+            + (port.link().open() ? LOCAL_PER_OPEN_PORT : 0);
   }
 
   /** What a resource puts on its own switches alone, in all. */
@@ -424,6 +466,7 @@ public final class RuleEstimate {
   private static int localRules(Port port, boolean moving) {
     return LOCAL_PER_PORT * (1 + port.pairs().size() + (moving ? 1 : 0))
         + (port.ip6() == null ? 0 : LOCAL_PER_IP6)
+        + localForFloods(port)
         + (port.segment() == null
             ? 0
             : LOCAL_PER_SEGMENT
@@ -459,6 +502,9 @@ public final class RuleEstimate {
     } else if (resource instanceof LoadBalancer) {
       laterLocal += (long) sign * laterLocal(resource);
       laterLocalAtRest += (long) sign * laterLocalAtRest(resource);
+    } else if (resource instanceof Port port && port.link().listens() && port.binding() != null) {
+      listeners += sign;
+      port.bindings().forEach(at -> add(LISTENING, at.switchKey(), sign));
     }
     List<Port.Binding> bindings = resource.bindings();
     seats += (long) sign * bindings.size();

@@ -369,6 +369,11 @@ public final class Store implements Resources {
         : null;
   }
 
+  /** False also while the network is taken out. */
+  public boolean broadcasts(int network) {
+    return has(Kind.NETWORK, network) && ((Network) get(Kind.NETWORK, network)).broadcast();
+  }
+
   /** What refers to the resource, by kind and then key. For a tenant, all that it owns. */
   public List<Resource> referrers(Resource resource) {
     if (resource instanceof Tenant) {

@@ -107,6 +107,7 @@ final class RuleImpact {
         each -> {
           Recipe recipe = Pipeline.recipe(each);
           return each.kind() == Kind.SECURITY_GROUP // Its rules go where its members are.
+              || each.kind() == Kind.NETWORK // And so do its floods.
               || written.contains(new Identity(each.kind(), each.key()))
               || !were.readBy(recipe).equals(are.readBy(recipe));
         };

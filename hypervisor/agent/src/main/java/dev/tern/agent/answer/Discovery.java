@@ -90,13 +90,17 @@ final class Discovery {
 
   /** Asks a MAC, or all if that is {@link Headers#BROADCAST}. */
   static byte[] ask(long toMac, long fromMac, Bits target) {
+    return ask(toMac, new End(fromMac, new Bits(LINK_LOCAL, interfaceId(fromMac))), target);
+  }
+
+  static byte[] ask(long toMac, End from, Bits target) {
     End to =
         toMac == Headers.BROADCAST
             ? End.group(new Bits(LINK_GROUPS, 0x1_ff00_0000L | (target.low() & 0xff_ffff)))
             : new End(toMac, target);
-    var from = new End(fromMac, new Bits(LINK_LOCAL, interfaceId(fromMac)));
+
     ByteBuf message = Packet6.writeAddress(begin(SOLICITATION).writeInt(0), target);
-    return frame(from, to, withMac(message, SENDERS_MAC, fromMac));
+    return frame(from, to, withMac(message, SENDERS_MAC, from.mac()));
   }
 
   static ByteBuf begin(int type) {

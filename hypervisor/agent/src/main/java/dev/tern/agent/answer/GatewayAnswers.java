@@ -2,15 +2,18 @@ package dev.tern.agent.answer;
 
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.RestartNotes;
+import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
 import dev.tern.universal.ClaimSignatures;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
-/** All that the agent does for a way out. */
+/** All that the agent does for a way out, and for routers' other next hops. */
 final class GatewayAnswers {
   private GatewayAnswers() {}
 
@@ -61,8 +64,11 @@ final class GatewayAnswers {
     var _ =
         new PrefixAnnouncer(
             handlers, new RestartNotes(ovs.ownFile("public-prefixes")), addresses::holdsMac);
-    handlers.answers(Question.NEIGHBOUR_WANTED, neighbours::wanted);
-    handlers.answers(Question.NEIGHBOUR_FOUND, neighbours::found);
+    var guests = new GuestAnswers(handlers.out, () -> ThreadLocalRandom.current().nextLong());
+    handlers.reads(Question.ANSWERED, guests::tableHas);
+    handlers.ticks(guests::busy, guests::tick);
+    answerEither(handlers, Question.NEIGHBOUR_WANTED, guests::wanted, neighbours::wanted);
+    answerEither(handlers, Question.NEIGHBOUR_FOUND, guests::heard, neighbours::found);
     handlers.answers(Question.RIVAL, fencing::heard);
     handlers.answers(Question.PING_ID, (packet, _) -> PingIds.answer(packet, handlers.out));
 
@@ -70,5 +76,16 @@ final class GatewayAnswers {
     handlers.ticks(addresses::busy, addresses::tick);
     handlers.ticks(fencing::busy, fencing::tick);
     handlers.ticks(neighbours::busy, neighbours::tick);
+  }
+
+  private static void answerEither(
+      HandlerRegistry handlers,
+      Question question,
+      ObjLongConsumer<PacketIn> ofAGuest,
+      ObjLongConsumer<PacketIn> outside) {
+    handlers.answers(
+        question,
+        (packet, now) ->
+            (GuestAnswers.concerns(packet, question) ? ofAGuest : outside).accept(packet, now));
   }
 }

@@ -12,6 +12,7 @@ import dev.tern.universal.Balanced;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
@@ -51,13 +52,22 @@ final class QuestionLimits {
           case ASSOCIATION -> like(packet, Question.ASKER, Question.CODE, Association.STRANGER);
           case BALANCED -> like(packet, Question.ASKER, Question.CODE, Balanced.BY_AGENT);
           case ORPHAN -> like(packet, Question.ASKER, Question.CODE);
-          case QUOTE -> like(packet, Question.ASKER, Question.CODE, Question.NETWORK);
+          case QUOTE, FLOODED -> like(packet, Question.ASKER, Question.CODE, Question.NETWORK);
           case SOLICITED ->
               like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all())
                   .and(gatewaysApart(packet));
-          default -> like(packet, Question.ASKER);
+          default ->
+              GuestAnswers.concerns(packet, question)
+                  ? like(packet, Question.ASKER, Question.CODE, Question.NETWORK)
+                  : like(packet, Question.ASKER);
         };
-    return charge(asker, microsOf(question), now);
+    return charge(
+        asker, question == Question.FLOODED ? microsOfAFlood(packet) : microsOf(question), now);
+  }
+
+  /** A port may cause 50,000 copies a second, and send 20 frames however many each makes. */
+  private static int microsOfAFlood(PacketIn packet) {
+    return (int) Math.min(50_000, 20L * ByteBuffer.wrap(packet.note()).getInt());
   }
 
   /** Any tenant can make its gateway ask, which must cost the physical router nothing. */

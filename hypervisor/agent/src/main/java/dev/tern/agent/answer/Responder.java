@@ -72,6 +72,7 @@ public final class Responder implements Runnable {
     var handlers = new HandlerRegistry(unsent);
     DhcpServer.register(handlers, notes("gateways"));
     Solicitations.register(handlers, this::notes);
+    handlers.answers(Question.FLOODED, (_, _) -> {}); // It only costs its sender allowance.
     PathMtu.register(handlers);
     BalancedPackets.register(handlers);
     QuotedPackets.register(handlers);

@@ -23,6 +23,9 @@ public final class Packets {
    */
   public static final long EXIT_MAC = GATEWAY_MAC | 0x02_0000;
 
+  /** Stands for a broadcast or multicast MAC, since the tunnel has a claim in that bit. */
+  public static final long FLOOD_MAC = GATEWAY_MAC | 0x08_0000;
+
   public static final long BROADCAST = 0xffff_ffff_ffffL;
 
   public static final int ETH_TYPE_IP = 0x0800;
@@ -36,6 +39,7 @@ public final class Packets {
   public static final int GRE = 47;
   public static final int ESP = 50;
   public static final int DHCP_SERVER = 67;
+  public static final int DHCP_CLIENT = 68;
   public static final int GENEVE = 6081;
   public static final int FIN = 0x01;
   public static final int SYN = 0x02;
@@ -47,6 +51,7 @@ public final class Packets {
   public static final int ECHO_REPLY = 0;
   public static final int ECHO_REQUEST6 = 128;
   public static final int ECHO_REPLY6 = 129;
+  public static final int ROUTER_ADVERTISEMENT = 134;
   public static final int NEIGHBOUR_SOLICITATION = 135;
   public static final int NEIGHBOUR_ADVERTISEMENT = 136;
 

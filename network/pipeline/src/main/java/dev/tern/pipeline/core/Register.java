@@ -50,7 +50,7 @@ public enum Register {
   FRAGMENTED(MatchField.REG4.slice(12, 1), "The packet came in fragments"),
   ARRIVING(MatchField.REG4.slice(13, 1), "The port is migrating to this switch"),
   TRANSLATING(MatchField.REG4.slice(14, 1), "The packet is crossing a gateway"),
-  LEAVING(MatchField.REG4.slice(15, 1), "It is on its way out"),
+  LEAVING(Question.LEAVING, "It is on its way out"),
   LOOKING(
       MatchField.REG4.slice(16, 1), "The rules ask who has an address or a pin, and send nothing"),
   FORWARDED(

@@ -103,7 +103,7 @@ public enum Table {
   ORPHAN(77, "Asks the agent to forget the flow of a former owner, if its ports are unread"),
   ADMIT6(
       SwitchFeature.ADMIT6,
-      "As `ADMIT`, for IPv6. Keeps neighbour discovery and link-local traffic from other ports"),
+      "As `ADMIT`, for IPv6. Keeps neighbour discovery and link-local traffic from other ports, unless the network has floods"),
   ALIAS(NameNotes.ALIASES, "Loads the IPv4 address of whoever has an IPv6 address on a network"),
   LINK(
       Lease6.TABLE, "Hands a solicitation or a DHCPv6 request to the agent, with the port's lease"),
@@ -169,6 +169,24 @@ public enum Table {
   SEGMENT_LINK(
       Question.SEGMENT_LINK,
       "Passes ARP and neighbour discovery from there to their port, and a moved guest's RARP there"),
+  UNGUARDED(150, "Lets in what a port with no anti-spoofing sends, unless its MAC is Tern's own"),
+  NEARBY(151, "Lets in link-local and multicast IPv6"),
+  DISCOVERY(152, "Lets in an advertisement, of an address that the port may have"),
+  ASK_AROUND(
+      SwitchFeature.ASK_AROUND, "Passes ARP and neighbour discovery on, if the network has floods"),
+  PASS_ON(154, "Sends such a frame to its port, to all that listen, or to the routers' agents"),
+  UNANSWERED(155, "Checks the source of a solicitation for an address that no port has"),
+  SCREEN(156, "Tries a broadcast or multicast against the port's groups, by its headers"),
+  SCREENED(157, "Floods or delivers it, if it is allowed"),
+  UNKNOWN_MAC(158, "Floods a frame for a MAC that no port has"),
+  FLOOD(159, "Makes a copy for each switch that listens"),
+  TO_HOST(160, "Sends one of those, or keeps it if it is for this switch"),
+  LISTENERS(161, "Makes a copy for each port of this switch that listens"),
+  OFFER(162, "Delivers one of those, or has it screened"),
+  HEARD(163, "Screens it, in a pass of its own"),
+  RESOLVED(164, "Routes to an address that no port has, or has the agent ask for it"),
+  SPEAKER(165, "Looks up the address that ARP or neighbour discovery speaks for"),
+  SPOKEN_FOR(166, "Passes the frame on, unless a router or another port has that address"),
   FROM_INTERFACE(InterfaceMap.FROM, "The agent's. Loads the mark of an interface's label"),
   TO_INTERFACE(InterfaceMap.TO, "The agent's. Sends the packet to the interface with the mark"),
   NEIGHBOURS(Question.NEIGHBOURS, "The agent's. Loads the MAC of an address behind an uplink"),
@@ -180,7 +198,10 @@ public enum Table {
       "The agent's. Flags whoever asks it too often, and counts the traffic of ports and outside addresses"),
   FLAGS(
       Question.FLAGS,
-      "The agent's. Flags a router that has moved to another gateway, and other gateways' claims; clears `UNREAD` if this tracker does read the ports");
+      "The agent's. Flags a router that has moved to another gateway, and other gateways' claims; clears `UNREAD` if this tracker does read the ports"),
+  ANSWERED(
+      Question.ANSWERED,
+      "The agent's. Loads the MAC of the guest that has answered for an address");
 
   private final int id;
   private final String purpose;

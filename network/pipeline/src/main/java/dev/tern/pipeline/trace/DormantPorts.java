@@ -1,5 +1,7 @@
 package dev.tern.pipeline.trace;
 
+import dev.tern.model.Cidr;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Port;
 import dev.tern.openflow.MatchField;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -25,11 +27,12 @@ final class DormantPorts {
 
   /** Returns false, and leaves it out, if the port's rules cannot wait. */
   boolean add(Port port) {
-    if (!port.pairs().isEmpty() || port.bindings().size() > 1) {
+    if (!port.pairs().isEmpty() || port.link().open() || port.bindings().size() > 1) {
       return false;
     }
     addresses.add(Integer.toUnsignedLong(port.ip()));
     addresses.add(port.mac());
+    addresses.add(linkLocal(port));
     if (port.ip6() != null) {
       addresses.add(port.ip6().low());
     }
@@ -61,7 +64,14 @@ final class DormantPorts {
             port ->
                 met.contains(Integer.toUnsignedLong(port.ip()))
                     || met.contains(port.mac())
+                    || met.contains(linkLocal(port))
                     || (port.ip6() != null && met.contains(port.ip6().low())));
+  }
+
+  private static long linkLocal(Port port) {
+    return port.link().broadcast()
+        ? IpAddress.ofMac(Cidr.LINK_LOCAL, port.mac()).low()
+        : port.mac();
   }
 
   private List<Port> take(Predicate<Port> wanted) {

@@ -46,11 +46,22 @@ final class Interpreter {
   static final int AGENT = Packets.TUNNEL_OFPORT - 2;
   static final int SERVICES = Packets.TUNNEL_OFPORT - 3;
 
+  /** The agent only notes these, or finds nobody. */
+  private static final Set<Integer> UNANSWERED =
+      Set.of(
+          Question.FLOODED.code(),
+          Question.NEIGHBOUR_FOUND.code(),
+          Question.NEIGHBOUR_WANTED.code());
+
   /** Where and as what a packet left a switch. */
   record Exit(int switchKey, int seat, Packet packet) {}
 
-  /** All that happened to one packet. It was dropped if there is no exit. */
-  record Walk(List<Visit> visits, @Nullable Exit exit) {}
+  /**
+   * All that happened to one packet. It was dropped if there is no exit.
+   *
+   * @param toPorts each copy that has left for a port
+   */
+  record Walk(List<Visit> visits, @Nullable Exit exit, List<Exit> toPorts) {}
 
   private final RuleIndex rules;
   private final DormantPorts dormant = new DormantPorts();
@@ -64,8 +75,12 @@ final class Interpreter {
   private final Deque<Bits> stack = new ArrayDeque<>();
   private List<Visit> visits = new ArrayList<>();
   private @Nullable Exit exit;
+  private List<Exit> toPorts = new ArrayList<>();
 
-  Interpreter(Collection<? extends Resource> resources) {
+  private final Listeners listeners;
+
+  Interpreter(Collection<? extends Resource> resources, Listeners listeners) {
+    this.listeners = listeners;
     rules = new RuleIndex(resources);
     rules.add(
         resources.stream()
@@ -86,12 +101,19 @@ final class Interpreter {
     rules.add(dormant.takeAt(switchKey, seat));
     visits = new ArrayList<>();
     exit = null;
+    toPorts = new ArrayList<>();
     lookUp(switchKey, Table.ENTER.id(), packet.copy().set(MatchField.IN_PORT, seat));
-    return new Walk(visits, exit);
+    return new Walk(visits, exit, toPorts);
   }
 
   private void lookUp(int switchKey, int table, Packet packet) {
     rules.add(dormant.takeFor(packet));
+    if (!listeners.follows(switchKey, table, packet)) {
+      return;
+    }
+    if (table == Table.OFFER.id()) {
+      rules.add(dormant.takeAt(switchKey, packet.get(Register.SEAT)));
+    }
     if (InterfaceMap.hasTable(table)) {
       playAgent(switchKey, table, packet);
       return;
@@ -110,6 +132,8 @@ final class Interpreter {
   private void playAgent(int switchKey, int table, Packet packet) {
     if (table == Question.NEIGHBOURS) {
       packet.set(Question.MAC.field(), 2);
+    } else if (table == Question.ANSWERED && packet.get(Question.MAC) == 0) {
+      listeners.holderOfNextHop(packet).ifPresent(port -> packet.set(Question.MAC, port.mac()));
     } else if (table == Question.FLAGS) {
       packet.set(Association.UNREAD, 0);
     } else if (table == InterfaceMap.TO && packet.get(InterfaceMap.MARK) == ServedPort.MARK) {
@@ -152,6 +176,7 @@ final class Interpreter {
           when packet.isV6()
               && packet.asks()
               && packet.get(Question.MAC) == 0 -> {} // The agent has no answer.
+      case Action.Controller _ when UNANSWERED.contains(packet.get(Register.QUESTION)) -> {}
       case Action.Controller _ -> exit = new Exit(switchKey, AGENT, packet.copy());
       case Action.HashSource hash -> packet.set(hash.to(), hash.of(packet.get(MatchField.ETH_SRC)));
       case Action.Note _ -> {}
@@ -180,6 +205,7 @@ final class Interpreter {
           received);
     } else {
       exit = new Exit(switchKey, seat, packet.copy());
+      toPorts.add(exit);
     }
   }
 

@@ -18,6 +18,7 @@ import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.trace.Interpreter.Visit;
 import dev.tern.pipeline.trace.RuleIndex.Entry;
+import dev.tern.universal.Question;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -28,15 +29,17 @@ import org.jspecify.annotations.Nullable;
  * none tells where a port is, or whether two ports share a switch.
  */
 final class Narrator {
-  private static final String NOBODY = "no enabled, plugged-in port has ";
+  static final String NOBODY = "no enabled, plugged-in port has ";
 
   private final Names names;
+  private final Listeners listeners;
   private final Port sender;
 
   /** The IPv6 address that {@link Register#ADDRESS} stands for. */
   private IpAddress aliased = IpAddress.v6(0, 0);
 
-  Narrator(Names names, Port sender) {
+  Narrator(Names names, Listeners listeners, Port sender) {
+    this.listeners = listeners;
     this.names = names;
     this.sender = sender;
   }
@@ -68,6 +71,9 @@ final class Narrator {
         && packet.get(MatchField.IN_PORT) != Interpreter.UPLINK) {
       return notAdmitted(packet);
     }
+    if (visit.table() == Table.RESOLVED && entry != null && entry.cause() != null) {
+      return NOBODY + address(packet) + on(packet);
+    }
     if (entry != null) {
       return entry.rule().actions().isEmpty() ? dropRule(visit) : null;
     }
@@ -90,10 +96,12 @@ final class Narrator {
       case GATEWAY, PING -> router(packet) + " answers only pings";
       case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
       case SHARED ->
-          resolving(packet) && !names.isProvider(packet.get(Register.NETWORK))
+          resolving(packet)
+                  && !names.isProvider(packet.get(Register.NETWORK))
+                  && (packet.asks() || packet.get(Question.MAC) == 0)
               ? NOBODY + address(packet) + on(packet)
               : null;
-      case LOCATE -> NOBODY + mac(packet.get(MatchField.ETH_DST)) + on(packet);
+      case LOCATE, FLOOD -> NOBODY + mac(packet.get(MatchField.ETH_DST)) + on(packet);
       case ENTRANCE -> address(packet) + " leads to a subnet with no way out to that network";
       case INWARD -> "only replies come in at the address of " + router(packet);
       case SOURCE ->
@@ -102,7 +110,11 @@ final class Narrator {
           packet.get(Register.SEAT) == 0
               ? null // An empty slot of a shared address.
               : packet.source() + " belongs to a port, and cannot come from the physical segment";
-      case VERDICT, ECHO -> refusal(visit);
+      case VERDICT, ECHO, SCREENED -> refusal(visit);
+      case NEARBY ->
+          sender.link().broadcast() && sender.enabled()
+              ? notAdmitted(packet)
+              : "link-local and multicast addresses reach no other port, since broadcast is off";
       default -> null;
     };
   }
@@ -127,7 +139,22 @@ final class Narrator {
               ? "nothing is sent outside to UDP port " + Packets.GENEVE + ", which tunnels use"
               : null;
       case PORTLESS -> "a router's address carries no protocol without ports; use a floating IP";
-      case ADMIT6 -> "link-local, multicast and loopback addresses reach no other port";
+      case ADMIT6 -> "loopback addresses and multicast sources reach no other port";
+      case NEARBY -> "link-local and multicast addresses are not routed";
+      case UNGUARDED ->
+          mac(visit.packet().get(MatchField.ETH_SRC))
+              + " is multicast or Tern's own, and no port may send from it";
+      case UNKNOWN_MAC -> NOBODY + mac(visit.packet().get(MatchField.ETH_DST)) + on(visit.packet());
+      case FLOOD ->
+          names.of(Kind.NETWORK, visit.packet().get(Register.NETWORK)) + " has broadcast off";
+      case SCREENED, FORWARD ->
+          visit.packet().get(MatchField.UDP_DST) == Packets.DHCP_CLIENT
+              ? "only a port with no anti-spoofing may serve DHCP"
+              : null;
+      case PASS_ON ->
+          visit.packet().get(Register.DIFFERENT) == 1
+              ? "its source is the address of a router or of another port"
+              : null;
       case TRANSLATE -> visit.packet().isV6() ? NOBODY + visit.packet().destination() : null;
       case CHOSEN ->
           names.of(Kind.LOAD_BALANCER, visit.packet().get(Register.GROUP))
@@ -140,6 +167,22 @@ final class Narrator {
           "it answers no connection that " + Names.of(filteredPort(visit)) + " knows";
       default -> null;
     };
+  }
+
+  /** Why a flood has reached nobody, though no port has refused it. */
+  String unheard(Packet packet) {
+    if (packet.asks()) {
+      return NOBODY + packet.target() + on(packet);
+    }
+    long to = packet.get(MatchField.ETH_DST);
+    return to == Packets.FLOOD_MAC
+        ? "no other port listens" + on(packet)
+        : NOBODY + mac(to) + on(packet);
+  }
+
+  static String takenToAnswer(Port holder, IpAddress address) {
+    return "no port has %s; %s may use it, and is taken to answer for it"
+        .formatted(address, Names.of(holder));
   }
 
   /** What this look-up decided, or null if it is only plumbing. */
@@ -167,7 +210,8 @@ final class Narrator {
           packet.get(Register.INBOUND) == 1 ? null : "the answer gets the address of " + name;
       case OUTSIDE -> address(packet) + " belongs to " + name;
       case PREFIXES -> packet.destination() + " belongs to " + name;
-      case DHCP, ADMIT, ADMIT6, LINK -> name + " sends " + describe(packet);
+
+      case DHCP, ADMIT, ADMIT6, LINK, NEARBY -> name + " sends " + describe(packet);
       case ROUTER -> name + " is on " + names.of(Kind.ROUTER, ((Subnet) cause.resource()).router());
       case ROUTE -> route(cause, packet.destination());
       case ADDRESSES, SHARED -> {
@@ -193,6 +237,19 @@ final class Narrator {
     Packet packet = visit.packet();
     boolean filtered = packet.get(Register.FILTERED) == 1;
     return switch (visit.table()) {
+      case RESOLVED ->
+          listeners.on(packet.get(Register.NETWORK)).stream()
+              .filter(
+                  port ->
+                      port.mac() == packet.get(Question.MAC)
+                          && packet.get(Register.IDENTITY.slice()) == port.mac())
+              .map(
+                  port ->
+                      takenToAnswer(
+                          port,
+                          packet.isV6() ? aliased : IpAddress.v4(packet.get(Register.ADDRESS))))
+              .findAny()
+              .orElse(null);
       case OWN_CLIENT ->
           visit.entry() == null
               ? null

@@ -18,8 +18,13 @@ final class Packet {
 
   static final MatchField DESTINATION_PORT = MatchField.TCP_DST;
 
-  private static final List<MatchField> IP_HEADERS =
+  private static final List<MatchField> HEADERS =
       List.of(
+          MatchField.ARP_OP,
+          MatchField.ARP_SHA,
+          MatchField.ARP_SPA,
+          MatchField.ARP_TPA,
+          MatchField.ND_TARGET,
           MatchField.ETH_SRC,
           MatchField.ETH_DST,
           MatchField.ETH_TYPE,
@@ -168,11 +173,11 @@ final class Packet {
         : set(slice, value.low());
   }
 
-  /** What of this IP packet goes over a wire. */
+  /** What of this packet goes over a wire. */
   Packet headers() {
     Packet copy = copy();
-    copy.values.keySet().retainAll(IP_HEADERS);
-    copy.highValues.keySet().retainAll(IP_HEADERS);
+    copy.values.keySet().retainAll(HEADERS);
+    copy.highValues.keySet().retainAll(HEADERS);
     return copy;
   }
 

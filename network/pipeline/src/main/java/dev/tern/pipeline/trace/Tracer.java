@@ -3,6 +3,7 @@ package dev.tern.pipeline.trace;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.IpAddress;
+import dev.tern.model.Kind;
 import dev.tern.model.OutsideAddress;
 import dev.tern.model.PhysicalSegment;
 import dev.tern.model.Port;
@@ -26,9 +27,12 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Traces one packet, with the ARP request before it and the reply after it. */
@@ -42,12 +46,14 @@ public final class Tracer {
   private static final Cidr MULTICAST = new Cidr(0xe000_0000, 4);
 
   private final Names names;
+  private final Listeners listeners;
   private final Interpreter interpreter;
   private final IntFunction<String> switchName;
 
   private Tracer(Collection<? extends Resource> resources, IntFunction<String> switchName) {
     this.names = new Names(resources);
-    this.interpreter = new Interpreter(resources);
+    this.listeners = new Listeners(resources);
+    this.interpreter = new Interpreter(resources, listeners);
     this.switchName = switchName;
   }
 
@@ -117,7 +123,8 @@ public final class Tracer {
     if (probe.destinationMac().isPresent()) {
       return story.end(from, Packet.ip(probe, probe.destinationMac().getAsLong()));
     }
-    if (target.equals(IpAddress.v4(-1))) {
+    Cidr own = names.subnetOf(from).cidr();
+    if (target.equals(IpAddress.v4(-1)) || target.equals(IpAddress.v4(own.base() | ~own.mask()))) {
       return story.end(from, Packet.ip(probe, Packets.BROADCAST));
     }
     if (MULTICAST.contains(target) || Cidr.MULTICAST6.contains(target)) {
@@ -170,6 +177,9 @@ public final class Tracer {
     private final Set<String> told = new HashSet<>();
     private String failure = "";
 
+    /** The ports that the last packet has reached, by their names, if it was flooded. */
+    private List<Port> heard = List.of();
+
     /** Sends the last packet of this story, and its reply if it is a request that arrives. */
     Trace end(Port from, Packet packet) {
       return end(from, packet, follow(from, packet));
@@ -194,6 +204,13 @@ public final class Tracer {
     Trace end(Port from, Packet packet, @Nullable Exit exit) {
       if (exit == null) {
         return dropped();
+      }
+      if (!heard.isEmpty()
+          && !(exit.seat() == Interpreter.AGENT
+              && packet.get(MatchField.UDP_DST) == Packets.DHCP_SERVER)) {
+        return packet.asks() && holder(from, packet.target()).isEmpty()
+            ? dropped()
+            : flooded(exit.packet());
       }
       if (exit.seat() == Interpreter.UPLINK && packet.asks()) {
         return new Trace(Trace.DELIVERED, null, "it is asked on the physical segment", steps, null);
@@ -233,6 +250,31 @@ public final class Tracer {
       return delivered(to, new Story().reply(to, exit.packet().reply(REPLY_TTL), balanced));
     }
 
+    private Trace flooded(Packet copy) {
+      int network = copy.get(Register.NETWORK);
+      boolean more = listeners.followedOn(network).size() < listeners.on(network).size();
+      String reason =
+          heard.stream()
+              .map(Port::name)
+              .collect(
+                  Collectors.joining(
+                      ", ",
+                      heard.size() == 1 ? "it reaches port " : "it reaches ports ",
+                      more ? ", and the trace follows it to no others" : ""));
+      return new Trace(
+          Trace.DELIVERED, heard.size() == 1 ? heard.getFirst().name() : null, reason, steps, null);
+    }
+
+    /** Who is taken to answer a question that has been flooded. */
+    private Optional<Port> holder(Port asker, IpAddress address) {
+      int network = names.subnetOf(asker).network();
+      Optional<Port> holder = listeners.holder(network, address, port -> port.key() != asker.key());
+      holder.ifPresentOrElse(
+          port -> steps.add(new Step(Narrator.takenToAnswer(port, address), null, null, null)),
+          () -> fail(Narrator.NOBODY + address + " on " + names.of(Kind.NETWORK, network)));
+      return holder;
+    }
+
     private Trace solicited(Port from, Packet packet) {
       Subnet subnet = names.subnetOf(from);
       if (!packet.asks() && !subnet.dhcpOrDefault().on()) {
@@ -255,6 +297,9 @@ public final class Tracer {
               : IpAddress.v4(nextHop(subnet, target.toInt()));
       IpAddress own = Objects.requireNonNull(from.address(target.family()));
       Exit answer = follow(from, Packet.asking(from.mac(), own, nextHop));
+      if (!heard.isEmpty()) {
+        return holder(from, nextHop).stream().mapToLong(Port::mac).findAny();
+      }
       if (answer != null) {
         return OptionalLong.of(
             answer.seat() == Interpreter.UPLINK ? PHYSICAL_MAC : answer.packet().get(Question.MAC));
@@ -324,9 +369,16 @@ public final class Tracer {
     }
 
     private @Nullable Exit follow(Port from, int switchKey, int seat, Packet packet) {
-      var narrator = new Narrator(names, from);
+      var narrator = new Narrator(names, listeners, from);
       Walk walk = interpreter.send(switchKey, seat, packet);
-      for (Visit visit : walk.visits()) {
+      heard = List.of();
+      for (int at = 0; at < walk.visits().size(); at++) {
+        Visit visit = walk.visits().get(at);
+        if (visit.table() == Table.FLOOD
+            && visit.entry() != null
+            && visit.entry().cause() != null) {
+          return followCopies(from, narrator, walk, at);
+        }
         narrator.see(visit);
         if (ARITHMETIC.contains(visit.table())
             || isEmptySlot(visit)
@@ -344,6 +396,39 @@ public final class Tracer {
         fail("it would go back to " + Names.of(from) + ", which sent it");
       }
       return walk.exit();
+    }
+
+    /** Their order would show where ports are, so only the outcome is told, by the ports' names. */
+    private @Nullable Exit followCopies(Port from, Narrator narrator, Walk walk, int first) {
+      var refusals = new TreeSet<String>();
+      for (Visit visit : walk.visits().subList(first, walk.visits().size())) {
+        if (!ARITHMETIC.contains(visit.table())) {
+          tell(visit, null);
+        }
+        if (visit.table() == Table.SCREENED
+            && visit.entry() == null
+            && names.portAt(visit.switchKey(), visit.packet().get(Register.SEAT)).key()
+                != from.key()) {
+          refusals.add(Objects.requireNonNull(narrator.failure(visit)));
+        }
+      }
+      refusals.forEach(this::fail);
+      heard =
+          walk.toPorts().stream()
+              .map(exit -> names.portAt(exit.switchKey(), exit.seat()))
+              .filter(
+                  port ->
+                      port.key() != from.key()
+                          || walk.visits().get(first).packet().get(Register.ROUTER) != 0)
+              .distinct()
+              .sorted(Comparator.comparing(Port::name))
+              .toList();
+      if (heard.isEmpty() && refusals.isEmpty()) {
+        fail(narrator.unheard(walk.visits().get(first).packet()));
+      }
+      return heard.isEmpty() && (walk.exit() == null || walk.exit().seat() != Interpreter.AGENT)
+          ? null
+          : walk.exit();
     }
 
     private void tell(Visit visit, @Nullable String text) {

@@ -86,7 +86,7 @@ class Ipv6TraceTest {
           a | tcp  | fd01::1        | it reaches port b
           a | tcp  | fd02::1        | no enabled, plugged-in port has fd00::99 on network m
           a | tcp  | fd03::1        | the next hop fd09::1 is on no subnet of router r
-          a | udp  | ff02::1        | link-local, multicast and loopback addresses reach no other port
+          a | udp  | ff02::1        | link-local and multicast addresses reach no other port, since broadcast is off
           a | tcp  | 3fff:1::1      | it leaves for the outside, from 2001:db8:1::a
           b | tcp  | 3fff:1::1      | fd00::b is in no subnet that is routed outside, so it does not leave
           """)

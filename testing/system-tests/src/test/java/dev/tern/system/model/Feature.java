@@ -1,6 +1,7 @@
 package dev.tern.system.model;
 
 import dev.tern.system.Fabric.Frame;
+import dev.tern.system.Fabric.Plug;
 import dev.tern.system.model.Intent.Machine;
 import dev.tern.system.model.Packet.Body;
 import java.util.List;
@@ -40,6 +41,11 @@ public interface Feature {
   /** Returns where a packet goes on, if that is this feature's business at the way's stage. */
   default Optional<List<Way>> lead(Way way) {
     return Optional.empty();
+  }
+
+  /** Whether a packet for an address of the link is switched as any other. */
+  default boolean switchesNearby(World world, Plug plug, Packet packet) {
+    return false;
   }
 
   /** Returns the answers to a frame that no packet accounts for, if it is this feature's. */

@@ -61,20 +61,34 @@ public final class Groups {
       Service service,
       String network,
       String remote) {
+    // Neither an address pair nor an outside address is in any group.
+    Optional<Machine> member = view.owner(way.family(), port.tenant(), network, remote);
+    return (port.filtered()
+            && !egress
+            && way.drewItself()
+            && member.filter(Machine::isFront).isPresent())
+        || passes(way.world, way.family(), view, port, egress, service, remote, member);
+  }
+
+  /** Whether one port's groups allow a first packet, whose other end may be a member's. */
+  public static boolean passes(
+      World world,
+      Family family,
+      Intent view,
+      Machine port,
+      boolean egress,
+      Service service,
+      String remote,
+      Optional<Machine> member) {
     if (!port.filtered()) {
-      way.world.note("unfiltered");
+      world.note("unfiltered");
       return true;
     }
     String direction = egress ? "egress" : "ingress";
-    // Neither an address pair nor an outside address is in any group.
-    Optional<Machine> member = view.owner(way.family(), port.tenant(), network, remote);
-    if (!egress && way.drewItself() && member.filter(Machine::isFront).isPresent()) {
-      return true;
-    }
     List<String> groups = member.map(Machine::groups).orElse(List.of());
     List<JsonNode> allowing =
         rules(view, port)
-            .filter(rule -> way.family().covers(rule) && text(rule, "direction").equals(direction))
+            .filter(rule -> family.covers(rule) && text(rule, "direction").equals(direction))
             .filter(rule -> names(rule, service))
             .filter(r -> !r.has("remote_cidr") || Range.within(remote, text(r, "remote_cidr")))
             .filter(r -> !r.has("remote_group") || groups.contains(text(r, "remote_group")))
@@ -82,9 +96,9 @@ public final class Groups {
     if (allowing.size() == 1) {
       Stream.of("icmp_type", "port_min", "remote_cidr", "remote_group")
           .filter(allowing.getFirst()::has)
-          .forEach(field -> way.world.note("allowed only with " + field));
+          .forEach(field -> world.note("allowed only with " + field));
     } else {
-      way.world.note(allowing.isEmpty() ? "no " + direction + " rule" : "overlapping rules");
+      world.note(allowing.isEmpty() ? "no " + direction + " rule" : "overlapping rules");
     }
     return !allowing.isEmpty();
   }

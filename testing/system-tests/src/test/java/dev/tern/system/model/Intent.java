@@ -126,6 +126,11 @@ public final class Intent {
       return port.path("filtered").asBoolean(true);
     }
 
+    /** Whether it has no anti-spoofing. */
+    public boolean open() {
+      return !port.path("anti_spoofing").asBoolean(true);
+    }
+
     public List<String> groups() {
       return texts(port.path("security_groups"));
     }

@@ -10,6 +10,7 @@ import io.netty.util.NetUtil;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -188,6 +189,14 @@ public final class Ledger {
         });
     lost(entries).ifPresent(entry -> fail("lost: a required packet did not arrive", entry));
     unnumbered.removeIf(Arrival::came);
+  }
+
+  /** Where just these bytes went in, among the frames that were sent last. */
+  public Stream<Plug> sendersOf(byte[] bytes) {
+    return latest.stream()
+        .flatMap(entry -> entry.frames.stream())
+        .filter(frame -> Arrays.equals(frame.bytes(), bytes))
+        .map(Frame::plug);
   }
 
   private static Optional<Entry> lost(List<Entry> entries) {

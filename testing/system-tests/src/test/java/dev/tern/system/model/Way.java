@@ -141,10 +141,11 @@ public final class Way {
   private static List<Way> from(
       World world, Plug plug, Packet packet, Optional<String> asker, Stage first) {
     if (packet.family().unrouted().stream()
-        .anyMatch(
-            range ->
-                Range.within(packet.from().address(), range)
-                    || Range.within(packet.to().address(), range))) {
+            .anyMatch(
+                range ->
+                    Range.within(packet.from().address(), range)
+                        || Range.within(packet.to().address(), range))
+        && world.features().stream().noneMatch(each -> each.switchesNearby(world, plug, packet))) {
       world.note("an address of the link");
       return List.of();
     }

@@ -189,6 +189,8 @@ public final class World {
       note(plugging.mistake(plug, view));
     } else if (!port.get().enabled()) {
       note("from a disabled port");
+    } else if (port.get().open()) {
+      return port;
     } else if (!from.mac().equals(port.get().mac())) {
       note("spoofed MAC");
     } else if (!from.address().equals(port.get().address(family))

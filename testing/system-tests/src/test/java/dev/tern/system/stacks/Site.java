@@ -215,7 +215,7 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
   private List<String> rules(String switchName) {
     return rack.appctl(switchName, "bridge/dump-flows", "br-int")
         .lines()
-        .filter(line -> !line.matches("(cookie=\\w+, )?table_id=(24[2-9]|25[04]),.*"))
+        .filter(line -> !line.matches("(cookie=\\w+, )?table_id=(239|24[2-9]|25[04]),.*"))
         .map(line -> line.replaceAll("(duration|n_packets|n_bytes)=\\w+, ", ""))
         // An entry that is written anew gets another serial in its stamp.
         .map(line -> line.startsWith("table_id=241,") ? line.replaceAll("reg[89]=\\w+,", "") : line)

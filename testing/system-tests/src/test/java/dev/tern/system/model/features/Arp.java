@@ -88,9 +88,11 @@ final class Arp implements Feature {
       if (i == 0 && request && !stray && !world.lagging()) {
         JsonNode trace = Traces.ask(world, sender, from, to, "protocol=arp");
         boolean leaves =
-            Segments.holds(world, sender) && world.admitted(plug, family, from, "ARP").isPresent();
+            (Segments.holds(world, sender) || Floods.mayAnswer(world, sender, to.address()))
+                && world.admitted(plug, family, from, "ARP").isPresent();
+        String delivered = ("delivered " + text(trace, "port")).strip();
         Traces.demand(
-            world, trace, List.of(mac.isPresent() ? "answered" : leaves ? "delivered" : "dropped"));
+            world, trace, List.of(mac.isPresent() ? "answered" : leaves ? delivered : "dropped"));
       }
     }
     world.ledger().send(entries);

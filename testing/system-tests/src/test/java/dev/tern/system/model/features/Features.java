@@ -99,6 +99,18 @@ public final class Features {
     return features;
   }
 
+  /** The same as {@link #all}, with broadcast and open ports in the estates. */
+  public static List<Feature> withFloods() {
+    var features = new ArrayList<Feature>();
+    for (Feature each : all()) {
+      features.add(each);
+      if (each instanceof Estates) {
+        features.add(new Floods());
+      }
+    }
+    return features;
+  }
+
   /** Those that upheavals strike at. */
   public static List<Machine> guests(World world) {
     return Estates.guests(world).toList();

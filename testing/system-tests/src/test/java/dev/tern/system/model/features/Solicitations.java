@@ -122,9 +122,10 @@ final class Solicitations implements Feature {
         world
             .plugging()
             .owner(plug, view)
-            .filter(each -> each.enabled() && each.mac().equals(from.mac()))
+            .filter(each -> each.enabled() && (each.open() || each.mac().equals(from.mac())))
             .orElse(null);
-    if (port == null || List.of("", target).contains(port.address(family))) {
+    if (port == null
+        || (port.mac().equals(from.mac()) && List.of("", target).contains(port.address(family)))) {
       return Optional.empty();
     }
     if (target.equals(ROUTER)

@@ -1,0 +1,94 @@
+# Broadcast, open ports and announced addresses
+
+## The problem
+
+Tern flooded nothing, and knew every address from its log. So a guest could not bridge, a port could not have its security off, and a virtual IP needed a reserved port and at most 16 sharers.
+[The manual](../docs/ethernet.md) says what is there now. The options that lost were reasoned, and not built.
+
+## A flood is two lists
+
+One rule for each network lists its switches, and one on each of those lists its ports there (`Audience`). Nothing from the tunnel goes back into it, so no frame goes round while switches disagree.
+These are the first rules that follow from many ports. A change of a port rewrites its own switch's list, and the other only if the set of switches, or the power of two above the count of ports, changes (`AudienceUpdate`).
+
+| Option | Why not |
+| --- | --- |
+| Each port gets a slot, and a rule of its own | The input layer would have to deal out slots for networks and switches, and every flood would try the empty ones |
+| Each port's rule names the next, by priority | It depends on other ports just as much, and a chain of resubmits is at most 64 deep |
+| The sender makes a copy for each port | The tunnel would carry a frame once for each guest |
+| Base rules for each network | A switch with many networks would hold them many times. They come once, under `SwitchFeature.FLOODS`, with the first network that floods |
+
+The limits follow from Open vSwitch's 64 KB of actions and 4,096 resubmits for one frame. **The first guess, 400 switches, was wrong.**
+A broadcast reached them all, but an announcement makes two copies for each switch, one for its listeners and one for its agent, and Open vSwitch 3.1 stopped before the last agents.
+The limit is 320, which leaves room for a tagged underlay. `WideFloodTest` floods at both limits at once, with three real switches among the 320. One copy for both would about double the span.
+
+**A flood crosses the tunnel to `FLOOD_MAC`**, and the receiver makes the true MAC again from the IP address. So a rule that only knows ports never takes it for one's frame. A VLAN tag as the marker would have cost 4 bytes of MTU.
+
+## Groups judge a flood by its headers
+
+Nothing answers from a group's address, so there is no connection to keep. Tracking each copy would also fill the kernel's short queue of deferred actions.
+A filtered receiver still visits the tracker once, without committing, because that gives it a budget of resubmits of its own.
+
+**That visit must be a true clone.** The user-space tracker adds left-over fragments, of any tenant, to the batch of whoever visits it, and the rest of the action list then runs on them too.
+`FloodModelTest` found such a fragment at another tenant's guest in its round 17. [Shared addresses had the same fault](bugs/left-over-fragments-join-a-shared-address.md).
+
+## The agent limits floods
+
+A rule that makes over 16 copies tells the agent how many. The agent counts for each port, and flags one that passes 50,000 a second, as it does for too many questions.
+A meter would need no agent. But the saved rules that a hypervisor restores at boot have no meters, and a rule that names a missing one is refused.
+
+## Routers ask through the agent
+
+Guests find an announced address among themselves, by flooded ARP and neighbour discovery. A router is on every switch of its tenant, so each agent asks when it needs to, and keeps the answer in `ANSWERED`.
+Answers to a router and announcements go to all of those agents. So an address moves with every controller dead.
+
+The `learn` action would need no agent, but a guest with a range could fill the table. A record in the log would make a move wait for a commit, and let guests write to it.
+
+## A pair speaks only for free addresses
+
+A review found that admission alone decided what ARP and neighbour discovery could claim. So a filtered port with the pair `0.0.0.0/0` could claim the router's address, or another port's, and draw their packets past all groups.
+Before floods a range let a port send, but never draw. Now `SPEAKER` looks the claimed address up, and the frame goes on only if nobody has it, or its sender does. An open port skips that.
+
+The same review found that a port with anti-spoofing could serve DHCP at its client's own MAC, and that a flood from an old port's MAC in a balancer's range passed its receivers' groups. Both are dropped now.
+In the agent, an answer from MAC 0 made packets go round, and a full table cost a count of all its keys for each answer.
+
+## Neutron's networks lose nothing
+
+Neutron has no setting for broadcast, so the driver asks for it on every Geneve network. At first that put each project under the limits, where it could have had thousands of hosts, and a refused network could not even change its MTU.
+
+| Option | Why, or why not |
+| --- | --- |
+| Flood to the first 320 switches, and refuse nothing | A virtual IP would depend on floods that silently miss some hosts |
+| Give broadcast only to projects well below the limit | Any project can grow past that |
+| **The driver gives broadcast up when Tern refuses** | Chosen. The project then works as it did without floods |
+
+- A network that cannot gain it, below level 9 or in a wide project, is written without. Only a change of the network itself or a comparison tries again, since each try drafts all its ports.
+- A port that takes its project past a limit is sent again with broadcast off, first on its own network and then on all. A project that hovers at the limit loses and regains it.
+- The driver still adds a pair for each reserved address in a range, so those work with or without.
+- A port that asks for what needs floods, and cannot have them, keeps its own address and shows the reason.
+- Guests still know a shared address by its old MAC, which is routed to the holder. At first that needed a router, so on a network with none the address went dark until their caches expired.
+
+## The packet model
+
+**No seed of `FloodModelTest` has played to its end.** None has shown a frame at another tenant or past a group since the fragments above.
+
+| Seed | Stopped in round | Why |
+| --- | --- | --- |
+| 0 | 62 | [An older bug](bugs/new-syn-is-refused-by-a-contested-entry.md), which needs no flood. It was not played after the review |
+| 1 | 12 | An open port was answered for its own address. Two of its rules in `LINK` had one priority |
+| 1 | 41 | The first fix had the agent answer no asker with its own MAC, and a required answer was lost. Now the priorities differ instead |
+| 1 | 95 | A trace took an open port to answer for a routed address that no port had, as it is meant to, and the model expected a drop. The model has yet to learn that |
+| 2 | 7 | The model called an open port's ARP from another port's MAC a leak, though it stayed on its network. It now excuses just the bytes that an open port of that tenant and network has sent. Not played again |
+| 3 | 23 | It looks the same, with a solicitation. Its sender was not looked up, and it was not played again |
+
+On the kernel datapath, six cases of `EthernetTest` passed: floods within groups, 256 ports on a switch, and announced and formerly shared addresses. Open ports and `WideFloodTest` have run only in user space.
+
+## What is left
+
+- No MAC is learned. Frames for a guest behind a bridge go to every open port of the network, and count as floods.
+- Only IP and ARP are carried, with no VLAN tags.
+- Provider networks refuse both settings. Their floods would have to cross the uplink once, and not for each switch.
+- An open port's own address stays at its own MAC, and routers find only addresses of the holder's own subnet.
+- With no agent, floods have no limit.
+- Each filtered receiver of a fragmented flood takes 8 + g × (3 + s) of the frame's look-ups, for g groups of its own and s of the sender. That is by reading.
+- A port's flooded ARP from a pair's MAC cannot name its own or a shared address as the sender.
+- The main job has not been timed with floods in its load.
