@@ -40,7 +40,7 @@ A **hearing** dials every witness anew. It ends when each has answered or refuse
 4. **A sole voter answers nobody before its first hearing**, and does not elect itself again while refuted.
 5. While there is no leader, and most members have their gate's proof and are refuted, each refuses requests. It says which member to bring back, and names `trust-disk` only once all are refuted.
    That starts an era beyond the clock, the member's own, and that of any receipt that refutes it. A restore or a founding draws another cluster id.
-6. A member that has rebooted [leads nobody until it has heard a witness or a leader](failing-closed.md).
+6. A member that has rebooted [leads nobody until it has heard a witness or a leader](failing-closed.md). A peer may [pass a witness's receipts on](bugs/rebooted-member-without-a-witness-is-outvoted.md).
 
 The first draft held a hearing for each vote, and did not wait for a witness that was known to be away. That had three faults. A slow witness could make each hearing
 outlast its election, for ever. A machine that resumes as leader holds no election. And a member that was cut off from everything takes its witnesses for away just when it needs them.

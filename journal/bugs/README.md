@@ -43,7 +43,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
-- [restarted-leader-forgets-that-it-resumed](restarted-leader-forgets-that-it-resumed.md): A leader that resumes from an image, takes changes, and is then restarted can undo a change that a member in reach has
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
@@ -509,6 +508,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [ready-leader-hides-outage](ready-leader-hides-outage.md): A leader stays ready while hung disks leave no majority that can save
 - [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
 - [rebooted-member-hides-doubt](rebooted-member-hides-doubt.md): A rebooted member said that it was catching up, while the log was in doubt
+- [rebooted-member-without-a-witness-is-outvoted](rebooted-member-without-a-witness-is-outvoted.md): A rebooted member that had a saved change, and reached no witness, was outvoted after 10 s
 - [rebooted-members-ask-no-witness](rebooted-members-ask-no-witness.md): After a reboot, the input controllers waited for a witness that they never dialed
 - [rebooted-old-machine-ousts-replacement](rebooted-old-machine-ousts-replacement.md): A replaced machine that booted again stopped a cluster that had a majority
 - [rebuilt-rules-stall-other-tenants](rebuilt-rules-stall-other-tenants.md): Changes that altered few rules or none held up other tenants for 50 s
@@ -576,6 +576,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [restart-in-a-reading-seals-current-rules](restart-in-a-reading-seals-current-rules.md): A restart at an unlucky moment left the guests dark, though the saved rules were current
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
 - [restarted-input-reports-no-fatal-loss](restarted-input-reports-no-fatal-loss.md): A restarted input controller reports no fatal loss
+- [restarted-leader-forgets-that-it-resumed](restarted-leader-forgets-that-it-resumed.md): A leader that resumed from an image, took changes, and was then restarted could undo a change that a member in reach had
 - [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
 - [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy
 - [restarts-put-healing-off](restarts-put-healing-off.md): A few general restarts put healing off for minutes

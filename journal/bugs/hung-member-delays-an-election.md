@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** The others cannot know that neither of them was rolled back, and so give that log time to win. A shorter time would give up saved changes to a slow start.
 
-The same 10 s hold for a member that has rebooted and reaches no witness, while the others reach one. If one of those was rolled back with its memory, and that witness lacks the receipt, the change is then lost.
-A wait with no end was built first, and stopped a sound cluster for good after a loss of power. Letting the others' word on their witness clear the rebooted member was not built.
+After that it counts as down. What only it has of a rolled-back machine's changes is then out of reach, which is [the limit](rolled-back-machine-votes-away-change.md).
+A member that has only rebooted, and reaches no witness, [no longer runs out of that time](rebooted-member-without-a-witness-is-outvoted.md).
 
-**Test.** `WitnessedTest.butNotForGoodIfOnlyTheOthersReachOne` shows that second wait. `WitnessedTest.aBetterLogThatCannotWinBlocksNoElectionForGood` shows that the wait ends. None times it.
+**Test.** `WitnessedTest.aBetterLogThatCannotWinBlocksNoElectionForGood` shows that the wait ends, and `butNotForGoodIfOnlyTheOthersReachOne` does so after a reboot. None times it.

@@ -26,7 +26,7 @@ A member's first hellos used to show an empty log, until its first tick. No mess
 
 The cost: a better log that cannot win delays an election by up to 10 s after its link was made.
 
-**The second fix** closed the three cases that this left, but for [one corner](restarted-leader-forgets-that-it-resumed.md).
+**The second fix** closed the three cases that this left, but for two corners that were closed later: [a restarted leader](restarted-leader-forgets-that-it-resumed.md), and [a rebooted member with no witness](rebooted-member-without-a-witness-is-outvoted.md).
 
 | Case | Now | Rejected |
 | --- | --- | --- |
@@ -40,7 +40,7 @@ A member that hangs for 10 s, or is silent for 500 ms, counts as down, which is 
 No test images a process's memory.
 
 **A second reader found three faults** in the first form of this. The wait had no end if only the rebooted member reached no witness (`butNotForGoodIfOnlyTheOthersReachOne`).
-A resumed leader ignored a hello of a later term, and could commit with the third member before the answer deposed it; it now steps down at that hello, which no test forces. The third is the corner above.
+A resumed leader ignored a hello of a later term, and could commit with the third member before the answer deposed it; it now steps down at that hello, which no test forces. The third is the restarted leader.
 
 **Tests.** In `WitnessedTest`: `withNoWitnessTheMemberWithTheChangeIsEnough`, `theMemberWithTheChangeIsWaitedForUntilItHasHeardAWitness`, `overNewLinksASilentMemberIsGivenTimeToShowItsLog` and `aBetterLogThatCannotWinBlocksNoElectionForGood`.
 The last was the expected failure, with a rebooted member. It asked for both an election within a minute and the change, and now has a hung member and asks for the election. `ForkedLogTest.aResumedLeadersLongerLogDoesNotWinAgainstAMemberInReach`.

@@ -1,10 +1,12 @@
 package dev.tern.consensus;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.JRaftInternals;
+import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.consensus.net.PeerLink;
 import java.util.Collection;
 import java.util.HashSet;
@@ -12,38 +14,37 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out that this process has resumed as leader from an image of its memory. It wrote every
+ * Finds out that this member has resumed as leader from an image of its memory. It wrote every
  * entry of its term, so a peer with one that it lacks has it from the forgotten time. What it has
- * appended since may make its log the longer, which must not win for that. Used on the loop.
+ * appended since may make its log the longer, which must not win for that, even after a restart.
+ * Used on the loop.
  */
 final class ForgottenEntries {
-  private static final long UNKNOWN = 0;
-
   private final NodeImpl node;
+  private final DataFolder folder;
+  private final LogMarks marks;
   private final Set<PeerLink> holders = new HashSet<>();
-  private long ledTerm = -1;
 
-  ForgottenEntries(NodeImpl node) {
+  /** A leader sends entries before it has saved them, so a later process may lack its last ones. */
+  private boolean ledInThisProcess;
+
+  ForgottenEntries(NodeImpl node, DataFolder folder, LogMarks marks) {
     this.node = node;
-  }
-
-  /** What a hello says of the entry with which its log ends. */
-  long digestAt(long index) {
-    LogEntry entry = JRaftInternals.log(node).getEntry(index);
-    return entry == null || entry.getData() == null ? UNKNOWN : Batch.digest(entry.getData());
+    this.folder = folder;
+    this.marks = marks;
   }
 
   void leads(long term) {
-    ledTerm = term;
+    folder.leads(term);
+    ledInThisProcess = true;
   }
 
   void linked(PeerLink link) {
     LogEnd theirs = link.logAtHello();
-    LogId own = last();
-    if (theirs.term() == ledTerm
-        && own.getTerm() == ledTerm
-        && (theirs.index() > own.getIndex()
-            || differ(link.digestAtHello(), digestAt(theirs.index())))) {
+    if (theirs.term() == folder.ledTerm()
+        && wroteTheEnd()
+        && ((ledInThisProcess && theirs.index() > last().getIndex())
+            || LogMarks.differ(link.markAtHello(), marks.at(theirs.index())))) {
       holders.add(link);
     }
   }
@@ -52,13 +53,15 @@ final class ForgottenEntries {
     return JRaftInternals.log(node).getLastLogId(false);
   }
 
-  private static boolean differ(long one, long other) {
-    return one != UNKNOWN && other != UNKNOWN && one != other;
+  /** What an earlier era lost has been given up. */
+  private boolean wroteTheEnd() {
+    long led = folder.ledTerm();
+    return last().getTerm() == led && Eras.of(led) == Eras.of(folder.promises().term());
   }
 
   /** A peer on one of these links that has such an entry, until this log has a later leader's. */
   @Nullable String holder(Collection<PeerLink> links) {
-    holders.removeIf(link -> !links.contains(link) || last().getTerm() != ledTerm);
+    holders.removeIf(link -> !links.contains(link) || !wroteTheEnd());
     return holders.stream().map(PeerLink::name).findAny().orElse(null);
   }
 }

@@ -34,6 +34,7 @@ import dev.tern.node.Host;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Wire;
+import dev.tern.node.receipt.ShownReceipts;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -165,6 +166,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
               host.newLoop("receipts"),
               node,
               folder,
+              marks,
               applier,
               peers,
               machine);
@@ -347,6 +349,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
    * @param opening for this member's first entry, if it is to lead
    */
   private void follow(@Nullable Leader next, @Nullable Opening opening) {
+    if (next != null && opening != null) {
+      receiptGuard.leads(next.term());
+    }
     leadership.follow(next, opening);
     availability.update(next);
     proposers.each(it -> it.follow(next));
@@ -564,6 +569,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         }
         case QUESTION -> gateRunner.asked(from, body);
         case REPORT -> gateRunner.answered(from, body);
+        case RECEIPTS -> receiptGuard.weigh(ShownReceipts.read(body), () -> {});
         default -> throw new IllegalArgumentException(type + " is handled by the link");
       }
     }

@@ -8,7 +8,9 @@ import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Promises;
 import dev.tern.consensus.gate.ReceiptComparison;
 import dev.tern.consensus.jraft.JRaftInternals;
+import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.consensus.jraft.SyntheticMessages;
+import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.LogDoubt;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.PeerNames;
@@ -73,8 +75,13 @@ final class ReceiptGuard {
   /** The cluster is being founded or restored, so no other file can know better. */
   private final boolean justBegun;
 
-  /** After a reboot, every disk may be an old copy. So a witness or a leader must be heard. */
+  /**
+   * After a reboot, every disk may be an old copy. So a leader must be heard, or a witness, if need
+   * be through a peer.
+   */
   private boolean needsWitness;
+
+  private boolean relaying;
 
   private volatile @Nullable String stranger;
   private volatile boolean heard;
@@ -98,6 +105,7 @@ final class ReceiptGuard {
       Loop witnessesLoop,
       NodeImpl node,
       DataFolder folder,
+      LogMarks marks,
       Applier<?> applier,
       Peers peers,
       StateMachine<?> machine) {
@@ -109,8 +117,8 @@ final class ReceiptGuard {
     this.folder = folder;
     this.applier = applier;
     this.peers = peers;
-    forgotten = new ForgottenEntries(node);
-    peers.digestBy(forgotten::digestAt);
+    forgotten = new ForgottenEntries(node, folder, marks);
+    peers.markBy(marks::at);
 
     witnesses =
         new WitnessLinks(
@@ -217,6 +225,11 @@ final class ReceiptGuard {
         });
   }
 
+  /** Call before this member writes the term's first batch. */
+  void leads(long term) {
+    forgotten.leads(term);
+  }
+
   /** For the apply thread. */
   void changed(LogEnd entry, long digest, long group, boolean leading) {
     Receipt made =
@@ -263,6 +276,9 @@ final class ReceiptGuard {
     long answering = witnesses.answering();
     UNHEARD.set((double) Math.max(0, (mapped == 0 ? dialed.size() : mapped) - answering));
     peers.noteWitnesses(needsWitness, answering > 0);
+    if (answering > 0 && node.getLeaderId() == null) {
+      relayToRebootedPeers();
+    }
     answeredNanos = answering > 0 ? System.nanoTime() : answeredNanos;
     witnessed = System.nanoTime() - answeredNanos < UNWITNESSED_NANOS;
     judge();
@@ -272,6 +288,29 @@ final class ReceiptGuard {
             ? null
             : new CallingCard(cluster, file.member(self), node.isLeader(), removed()));
     barriers.review();
+  }
+
+  /**
+   * One that reaches no witness may have the only log with a saved change, and must get to lead.
+   */
+  private void relayToRebootedPeers() {
+    if (relaying || rebootedPeers().findAny().isEmpty()) {
+      return;
+    }
+    relaying = true;
+    // The first to answer may have lost its folder, so all are heard again.
+    afterHearing(
+        () -> {
+          relaying = false;
+          if (witnesses.answering() > 0) {
+            var shown = new ShownReceipts(receiptComparison.all(), List.of(), false);
+            rebootedPeers().forEach(link -> link.send(FrameType.RECEIPTS, shown::write));
+          }
+        });
+  }
+
+  private Stream<PeerLink> rebootedPeers() {
+    return peers.links().stream().filter(link -> link.awaitsWitness() && cleared.contains(link));
   }
 
   /** A follower may lack what it likes. */
@@ -320,6 +359,11 @@ final class ReceiptGuard {
     return reminder == null
         ? ""
         : "%s has an entry that %s has forgotten".formatted(reminder, self);
+  }
+
+  /** Whether a peer has an entry that this member wrote and has forgotten. */
+  boolean forgot() {
+    return reminder != null;
   }
 
   /** For any thread. */

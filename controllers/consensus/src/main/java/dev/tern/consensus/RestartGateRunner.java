@@ -120,6 +120,9 @@ final class RestartGateRunner implements RestartGate.Effects, MemberLives.Effect
           .formatted(peers.doubt().evidence());
     } else if (gate.mayFollow() && lackOfMost != null) {
       return lossOfMost(lackOfMost);
+    } else if (receiptGuard.forgot()) {
+      return "%s; if all members run and elect nobody, restart %s with its data folder moved away"
+          .formatted(receiptGuard.lack(), self);
     } else if (gate.state() != RestartGate.State.OPEN) {
       return gate.mayFollow() && receiptGuard.needsWitness()
           ? gate.waitingFor() + "; " + witnessWanted()

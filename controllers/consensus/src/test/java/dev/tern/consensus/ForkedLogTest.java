@@ -1,5 +1,6 @@
 package dev.tern.consensus;
 
+import static dev.tern.consensus.ListMachine.BREAK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
@@ -13,12 +14,14 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.JRaftInternals;
+import dev.tern.consensus.jraft.SyntheticMessages;
 import dev.tern.consensus.net.PeerNames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -109,9 +112,11 @@ class ForkedLogTest {
     assertThat(members.read("a")).containsExactly("before", "saved", "too", "after");
   }
 
-  /** The leader runs throughout. It appends two entries, where a follower has a forgotten one. */
-  @Test
-  void aResumedLeadersLongerLogDoesNotWinAgainstAMemberInReach() throws IOException {
+  /**
+   * The leader appends two entries, where a follower has a forgotten one. Returns the leader, which
+   * alone still runs.
+   */
+  private String forkUnderTheLeader() throws IOException {
     members = new Members(root, Map.of("election_timeout_ms", 1000L), "a", "b", "c");
     members.slowDown(1L << 30);
     members.found();
@@ -127,8 +132,78 @@ class ForkedLogTest {
     members.stop(others.getFirst(), others.getLast());
     rewrite(others.getFirst(), new LogEnd(before.term(), before.index() + 1), "saved");
     members.heal();
-    members.start(others.getFirst(), others.getLast());
+    return resumed;
+  }
+
+  private void startAllBut(String name) {
+    Stream.of("a", "b", "c").filter(other -> !other.equals(name)).forEach(members::start);
+  }
+
+  @Test
+  void aResumedLeadersLongerLogDoesNotWinAgainstAMemberInReach() throws IOException {
+    String resumed = forkUnderTheLeader();
+    startAllBut(resumed);
     assertThat(members.read(resumed)).startsWith("before", "saved");
+  }
+
+  /** By then its vote is of a later term. The witness that follows a reboot knows nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOnceItHasBeenRestarted(boolean rebooted) throws IOException {
+    String resumed = forkUnderTheLeader();
+    NodeImpl node = members.part(resumed, "node", NodeImpl.class);
+    SyntheticMessages.spendVote(node, members.log(resumed).status().term() + 1);
+    members.stop(resumed);
+    members.start(resumed);
+    members.stop(resumed);
+    if (rebooted) {
+      members.loseNote(resumed);
+    }
+    members.start(resumed);
+    startAllBut(resumed);
+    assertThat(members.read(resumed)).containsExactly("before", "saved");
+  }
+
+  /** Every gate then asks for the longest log, and its holder must not lead. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterALossOfPowerItWaitsForAnOperator(boolean givenUp) throws IOException {
+    String resumed = forkUnderTheLeader();
+    members.losePower();
+    members.start("a", "b", "c");
+    members.awaitWaiting(resumed, "has an entry that " + resumed + " has forgotten");
+    if (givenUp) {
+      members.log(members.others(resumed).getFirst()).trustDisk().join();
+      assertThat(members.read(resumed)).containsExactly("before", "stray", "stray", BREAK);
+    } else {
+      members.stop(resumed);
+      members.wipe(resumed);
+      members.start(resumed);
+      assertThat(members.read(resumed)).containsExactly("before", "saved");
+    }
+  }
+
+  /** A leader sends entries before it has saved them, so this is no sign of a rollback. */
+  @Test
+  void aRestartedLeaderStillStandsIfALongerLogCannotWin() throws IOException {
+    found();
+    String leader = members.leader();
+    String hung = members.followers().getFirst();
+    String behind = members.followers().getLast();
+    members.stop(behind);
+    members.save(leader, "saved");
+    DataFolder folder = members.part(leader, "folder", DataFolder.class);
+    members.stop(hung, leader);
+    LogEnd end = folder.promises().log();
+    rewrite(hung, new LogEnd(end.term(), end.index() + 1), "never saved");
+    members.start(hung);
+    var freed = members.holdWitnessLinks();
+    try {
+      members.start(leader, behind);
+      assertThat(members.read(behind)).containsExactly("before", "saved");
+    } finally {
+      freed.complete(null);
+    }
   }
 
   /** Nothing of the leader's log is left to hold them against, but its snapshot's last entry. */

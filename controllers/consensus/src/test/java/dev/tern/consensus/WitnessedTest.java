@@ -152,6 +152,37 @@ class WitnessedTest {
     assertThat(members.read("b")).contains("before", "saved");
   }
 
+  /** The rebooted member looks for the witness in vain, and the others find one that is empty. */
+  @Test
+  void whatTheOthersHearFromAWitnessLetsItLead() throws IOException {
+    rollBackWithMemory();
+    members.stopWitness("logical");
+    members.loseNote("a");
+    members.start("a");
+    members.hideWitness();
+    members.startWitness("logical");
+    members.start("b", "c");
+    assertThat(members.read("b")).containsExactly("before", "saved");
+  }
+
+  /** The best of the old copies reaches no witness. */
+  @Test
+  void whatTheyHearCanAlsoRefuteIt() throws IOException {
+    found("a", "b", "c");
+    members.losePower();
+    copy("a", "b", "c");
+    members.start("a", "b", "c");
+    saveAndGoBack("a", "b", "c");
+    members.start("b", "c");
+    members.hideWitness();
+    members.start("a");
+    members.await(
+        "the receipt", () -> members.part("a", "receiptGuard", ReceiptGuard.class).refuted());
+    assertStopped("a", "b", "c");
+    assertThat(members.machine("a").terms).as("terms that it has applied").hasValue(0);
+  }
+
+  /** The thread that hears witnesses hangs, so the others' word is of no use to it. */
   @Test
   void butNotForGoodIfOnlyTheOthersReachOne() throws IOException {
     rollBackWithMemory();

@@ -45,6 +45,11 @@ public final class ReceiptComparison {
     }
   }
 
+  /** Each giver's latest, and those that the log lacks. */
+  public List<Receipt> all() {
+    return Stream.concat(shown.all().stream(), unfound.stream()).distinct().toList();
+  }
+
   /**
    * The receipt of the latest term for an entry that the log lacks. What an earlier era lost has
    * been given up.
@@ -58,11 +63,7 @@ public final class ReceiptComparison {
   /** All such receipts. */
   public List<Receipt> lacked(Promises disk, List<String> voters) {
     found.retainAll(shown.all());
-    List<Receipt> lacked =
-        lackedOf(
-            Stream.concat(shown.all().stream(), unfound.stream()).distinct().toList(),
-            disk,
-            voters);
+    List<Receipt> lacked = lackedOf(all(), disk, voters);
     unfound.retainAll(lacked);
     return lacked;
   }

@@ -19,7 +19,9 @@ public enum FrameType {
   QUESTION(7),
   REPORT(8),
   /** Answers a ping at once: whether the sender leads the receiver, and its delay as a leader. */
-  PONG(9);
+  PONG(9),
+  /** What the witnesses have shown, for a peer whose pongs say that it waits for one. */
+  RECEIPTS(10);
 
   private static final FrameType[] ALL = values();
 

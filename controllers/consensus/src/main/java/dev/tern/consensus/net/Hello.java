@@ -14,7 +14,7 @@ import java.util.Map;
  * @param succeeds the life whose place it means to take
  * @param log its log's end, if that log makes it a voter
  * @param side whether the link is a {@link Peers#sideLink}
- * @param digest of the log's last entry, or 0
+ * @param mark of the log's last entry, or 0
  */
 record Hello(
     String name,
@@ -24,7 +24,7 @@ record Hello(
     long succeeds,
     LogEnd log,
     boolean side,
-    long digest) {
+    long mark) {
   private static final int VERSION = 1;
 
   void write(ByteBuf out) {
@@ -32,7 +32,7 @@ record Hello(
     out.writeLong(process).writeLong(cluster).writeBoolean(true); // That it answers pings.
     Wire.writeNumbersByName(out, lives);
     out.writeLong(succeeds).writeLong(log.term()).writeLong(log.index()).writeBoolean(side);
-    out.writeLong(digest);
+    out.writeLong(mark);
   }
 
   static Hello read(ByteBuf in) {

@@ -87,10 +87,11 @@ public final class PeerLink implements LinkHandler {
   private String name = "";
 
   private LogEnd logAtHello = LogEnd.EMPTY;
-  private long digestAtHello;
+  private long markAtHello;
   private long helloNanos;
   private long precedenceNanos;
   private boolean rollCalled;
+  private boolean awaitsWitness;
 
   private boolean hasSay;
   private long vouchedAtTick;
@@ -159,8 +160,13 @@ public final class PeerLink implements LinkHandler {
   }
 
   /** Of that entry, or 0. */
-  public long digestAtHello() {
-    return digestAtHello;
+  public long markAtHello() {
+    return markAtHello;
+  }
+
+  /** Whether the peer has rebooted, and has heard no witness since. Release 0.7.0 never says so. */
+  public boolean awaitsWitness() {
+    return awaitsWitness;
   }
 
   /** The same end, until the peer has had its chance to win with it. */
@@ -304,7 +310,7 @@ public final class PeerLink implements LinkHandler {
             peers.lives().succeeds(),
             peers.logAsVoter,
             side,
-            peers.digests.applyAsLong(peers.logAsVoter.index()));
+            peers.marks.applyAsLong(peers.logAsVoter.index()));
     send(FrameType.HELLO, hello::write);
   }
 
@@ -367,7 +373,8 @@ public final class PeerLink implements LinkHandler {
                   frame.readBoolean(),
                   frame.readBoolean(),
                   frame.isReadable() && frame.readBoolean()));
-          if (frame.isReadable() && frame.readBoolean() && !peers.hearsWitness) {
+          awaitsWitness = frame.isReadable() && frame.readBoolean();
+          if (awaitsWitness && !peers.hearsWitness) {
             precedenceNanos = peers.loop.nanoTime();
           }
           peers.notes.heard(name, askedNanos, ByteBufUtil.getBytes(frame));
@@ -436,7 +443,7 @@ public final class PeerLink implements LinkHandler {
     process = hello.process();
     side |= hello.side();
     logAtHello = hello.log();
-    digestAtHello = hello.digest();
+    markAtHello = hello.mark();
     helloNanos = precedenceNanos = peers.loop.nanoTime();
     if (!peers.sameCluster(this, hello.cluster())) {
       return;

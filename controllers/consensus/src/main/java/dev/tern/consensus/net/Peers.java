@@ -83,7 +83,7 @@ public final class Peers {
   final VoterRollCall rollCall = new VoterRollCall();
   public final PeerNotes notes = new PeerNotes();
   LogEnd logAsVoter = LogEnd.EMPTY;
-  LongUnaryOperator digests = _ -> 0;
+  LongUnaryOperator marks = _ -> 0;
   boolean awaitsWitness;
   boolean hearsWitness;
   private long silentTicks;
@@ -248,9 +248,9 @@ public final class Peers {
     logAsVoter = own.voters().contains(self.name()) ? end : LogEnd.EMPTY;
   }
 
-  /** Takes the way from an entry's index to its digest, which hellos give of the log's end. */
-  public void digestBy(LongUnaryOperator digestAt) {
-    digests = digestAt;
+  /** Takes the way from an entry's index to its mark, which hellos give of the log's end. */
+  public void markBy(LongUnaryOperator markAt) {
+    marks = markAt;
   }
 
   /** Members that hear no witness wait for one whom a reboot keeps from leading until it has. */

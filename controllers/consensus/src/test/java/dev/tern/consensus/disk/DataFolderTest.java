@@ -170,7 +170,7 @@ class DataFolderTest {
 
   /** The mark as it is while the next entry is being written. */
   private void markAt(long index) throws IOException {
-    new EndMark(data.resolve("log"), new LogEnd(1, index), false).close();
+    new EndMark(data.resolve("log"), new LogEnd(1, index), false, 0).close();
   }
 
   @ParameterizedTest
@@ -202,7 +202,7 @@ class DataFolderTest {
       Files.delete(NoteFile.pathOf(member));
     }
     Files.delete(segments().getLast());
-    new EndMark(data.resolve("log"), new LogScan(data.resolve("log"), LogEnd.EMPTY).end, false)
+    new EndMark(data.resolve("log"), new LogScan(data.resolve("log"), LogEnd.EMPTY).end, false, 0)
         .close();
     try (var folder = open(false)) {
       assertThat(folder.promises().log().index()).isBetween(1L, 9L);

@@ -11,14 +11,14 @@ import java.util.List;
  * @param restarted whether it has been given no receipt since it started
  */
 public record ShownReceipts(List<Receipt> receipts, List<String> inputs, boolean restarted) {
-  void write(ByteBuf out) {
+  public void write(ByteBuf out) {
     Wire.writeList(out, receipts, (to, each) -> each.write(to));
     Wire.writeList(out, inputs, Wire::writeString);
     out.writeBoolean(restarted);
     receipts.forEach(each -> each.writeOpening(out));
   }
 
-  static ShownReceipts read(ByteBuf in) {
+  public static ShownReceipts read(ByteBuf in) {
     List<Receipt> receipts = Wire.readList(in, Receipt::read);
     List<String> inputs = Wire.readList(in, Wire::readString);
     boolean restarted = in.readBoolean();
