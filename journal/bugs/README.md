@@ -39,7 +39,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
 - [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): IPv4 packets of protocol 58 pass no gateway, and their fragments no group
 - [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
-- [put-back-table-without-a-leader](put-back-table-without-a-leader.md): With no leader for 5 s after a chassis controller's start, a table that was put back by hand can get an older group than it had held
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
@@ -48,6 +47,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
 - [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
 - [stale-pin-refuses-the-next-member](stale-pin-refuses-the-next-member.md): A removed member's pin refuses the next member's answer, if that one's switch has forgotten the flow
+- [standby-writes-over-a-put-back-table](standby-writes-over-a-put-back-table.md): A standby that is behind can write an older group over a table that was put back by hand, when its twin dies
 - [starved-cores-pass-the-bound](starved-cores-pass-the-bound.md): On cores that other work fills, a change can take over 10 s
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
@@ -495,6 +495,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [prune-rerun-never-sees-up](prune-rerun-never-sees-up.md): The repeat of `apply --prune --wait-up` under its key said that a running port was not up
 - [prune-skips-emptied-tenant](prune-skips-emptied-tenant.md): `--prune` chose the wrong tenants and files
 - [put-back-table-gets-a-replayed-group](put-back-table-gets-a-replayed-group.md): After a restart of everything, a table that was put back by hand was written to a group older than it had held
+- [put-back-table-without-a-leader](put-back-table-without-a-leader.md): With no leader for 5 s after a chassis controller's start, a table that was put back by hand got an older group than it had held
 - [quarantine-is-overwritten](quarantine-is-overwritten.md): The driver enabled a port that had just been put in quarantine
 - [quiet-cluster-keeps-its-answers](quiet-cluster-keeps-its-answers.md): In a quiet cluster a full room for kept answers stayed full for hours
 - [racing-ports-overfill-a-virtual-ip](racing-ports-overfill-a-virtual-ip.md): Two Neutron requests at once could put a 17th port on a virtual IP

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Since [the layers load side by side](../loading-side-by-side.md), a chassis node follows the input layer's replay, and so thinks itself caught up below the commit point. Only empty and sealed tables waited for that. In 0.7.0 a logical replica that was behind could do the same.
 
-**Fix.** After a load, a node asks once for the commit point, and only reads until it has that group (`StartingFloor`). If no leader answers for 5 s it goes on, since tables must be repaired without the input layer too. Such a table can then still get an older group.
+**Fix.** After a load, a node asks once for the commit point, and only reads until it has that group. At first it went on after 5 s with no leader, which [left the bug for that case](put-back-table-without-a-leader.md).
 
 **Test.** `InstallTest.aNodeThatHasJustLoadedWritesNoGroupBelowTheCommitPoint`.

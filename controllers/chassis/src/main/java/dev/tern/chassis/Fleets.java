@@ -69,8 +69,14 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   /** Those of a store that has just come to serve, until it moves on. */
   private @Nullable MissedUpdates missed;
 
-  /** Null once the drivers may write. */
-  private @Nullable StartingFloor floor;
+  /**
+   * The group to reach before the first write: the leader's commit point after the load. The layers
+   * above may be behind, and a table that was put back by hand does not show what its switch has
+   * held. Only a leader can tell, so without one edits are reported and not repaired.
+   */
+  private long floor = Long.MAX_VALUE;
+
+  private boolean writing;
 
   private int pinger;
   private long idleTicks;
@@ -81,7 +87,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
     this.store = store;
     this.nodeSpeed = new NodeSpeed(context.pace.takeoverTicks());
     this.commitPoints = new CommitPoints(context.loop, context.inputs, loaded.cluster());
-    this.floor = new StartingFloor(commitPoints, context.loop.nanoTime());
+    commitPoints.ask(group -> floor = group);
     this.byShard = new Fleet[shardCount];
     this.position = loaded;
     chains.add(loaded.group(), loaded.chain());
@@ -194,8 +200,8 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   /** Hands the drivers what they are waiting for. Call it only between groups. */
   void flush() {
     commitPoints.poll();
-    if (floor != null && floor.reached(whole(), context.loop.nanoTime())) {
-      floor = null;
+    if (!writing && whole() >= floor) {
+      writing = true;
       drivers.forEach(Driver::beginWriting);
     }
     drivers.forEach(Driver::flush);

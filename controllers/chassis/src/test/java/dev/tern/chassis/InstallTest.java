@@ -11,6 +11,8 @@ import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.SwitchRules;
 import dev.tern.confirm.tier.Settled;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Shards;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
@@ -23,10 +25,10 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One switch's life, with both replicas well. Tenant 1 is on switches 1 and 2, tenant 2 on 4. */
@@ -146,16 +148,84 @@ class InstallTest {
     assertThat(bed.commits).isEqualTo(commits);
   }
 
-  @Test
-  void withoutALeaderANodeThatHasJustLoadedStillRepairs() {
-    bed.plug(7, 1, 71);
-    bed.converge();
-    bed.leaderAnswers = false;
+  /**
+   * The logical node that is left has the group that is put back, or the next. The bed checks that
+   * no bundle has an older group than the switch has held.
+   */
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void norWhileNoLeaderAnswers(boolean loadsThePutBackGroup, boolean leaderAnswers) {
+    var saved = bed.machine(1).saveByHand();
+    if (!loadsThePutBackGroup) {
+      bed.plug(7, 1, 71);
+      bed.converge();
+    }
+    bed.starve("logical-1");
+    long held = bed.plug(7, 1, 72);
+    bed.until(() -> bed.machine(1).version().group() == held);
+    List.of("logical-0", "chassis-0", "chassis-1").forEach(name -> bed.hosts.get(name).kill());
+    bed.machine(1).replaceByHand(saved);
+    bed.machine(1).addByHand(STRAY);
+    bed.leaderAnswers = leaderAnswers;
+    int commits = bed.commits;
+
     bed.start("chassis-0");
     bed.start("chassis-1");
-    var rules = Set.copyOf(bed.machine(1).rules());
-    bed.machine(1).deleteByHand(rules.iterator().next());
-    bed.until(() -> bed.machine(1).rules().equals(rules));
+    bed.until(() -> bed.ready("chassis-0"));
+    bed.world.run(ofSeconds(60));
+
+    assertThat(bed.commits).isEqualTo(commits);
+  }
+
+  /** To the nodes, this looks just like the table that was put back. */
+  @ParameterizedTest
+  @CsvSource({"chassis-0 chassis-1,false", "chassis-0 chassis-1,true", "chassis-1,true"})
+  void withoutALeaderNodesThatHaveJustLoadedReportAnEdit(String nodes, boolean editedFirst) {
+    bed.leaderAnswers = false;
+    List.of("chassis-0", "chassis-1").forEach(name -> bed.hosts.get(name).kill());
+    Runnable edit = () -> bed.machine(1).addByHand(STRAY);
+    if (editedFirst) {
+      edit.run();
+    }
+    List.of(nodes.split(" ")).forEach(bed::start);
+    bed.until(() -> bed.ready("chassis-1"));
+    if (!editedFirst) {
+      bed.world.run(ofSeconds(10));
+      edit.run();
+    }
+    bed.world.run(ofSeconds(2));
+    assertThat(onlyLagging().reason()).contains("edited", "commit point");
+
+    bed.leaderAnswers = true;
+    bed.converge();
+  }
+
+  @Test
+  void withoutALeaderTheTwinOfANodeThatHasJustLoadedRepairs() {
+    bed.leaderAnswers = false;
+    bed.start("chassis-0");
+    bed.until(() -> bed.ready("chassis-0"));
+    bed.world.run(ofSeconds(10));
+    bed.machine(1).addByHand(STRAY);
+    bed.world.run(ofSeconds(2));
+    assertThat(bed.machine(1).rules()).isEqualTo(bed.plan().rulesOn(1));
+  }
+
+  @Test
+  @KnownBug("standby-writes-over-a-put-back-table")
+  void aStandbyThatIsBehindWritesNoOlderGroupOverATableThatWasPutBack() {
+    var saved = bed.machine(1).saveByHand();
+    bed.world.cut("chassis-1", "logical-0");
+    bed.world.cut("chassis-0", "logical-1");
+    bed.plug(7, 1, 71);
+    bed.converge();
+    bed.world.run(ofSeconds(5));
+    bed.starve("logical-1");
+    long held = bed.plug(7, 1, 72);
+    bed.until(() -> bed.machine(1).version().group() == held);
+    List.of("logical-0", "chassis-0").forEach(name -> bed.hosts.get(name).kill());
+    bed.machine(1).replaceByHand(saved);
+    KnownBugs.demand(() -> bed.world.run(ofSeconds(10)));
   }
 
   @Test

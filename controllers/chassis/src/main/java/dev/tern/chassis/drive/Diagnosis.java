@@ -76,6 +76,10 @@ final class Diagnosis {
       return Trouble.UNKNOWN_HISTORY;
     } else if (control.floor.sealed()) {
       return Trouble.SEALED;
+    } else if (!control.driver.mayWrite
+        && control.driver.leaderless
+        && (control.trust.wrong() || control.jobs.sumFailed())) {
+      return Trouble.EDITED_WITHOUT_LEADER;
     } else if (control.trust.wrong() && control.author == VersionAuthor.US) {
       return Trouble.EDITED;
     } else if (!control.trust.vouches() || control.jobs.checkOverdue()) {

@@ -17,6 +17,7 @@ enum Trouble {
   UNKNOWN_HISTORY(
       "holds changes that the log may have lost; waiting for an input controller's word"),
   SEALED("holds saved rules that may be outdated; waiting for the leader's commit point"),
+  EDITED_WITHOUT_LEADER("its table may have been edited; waiting for the leader's commit point"),
   EDITED("its table was edited; being repaired"),
   UNCHECKED("its table is being checked"),
   BRIDGE("%s"),
@@ -41,7 +42,8 @@ enum Trouble {
   Condition condition() {
     return switch (this) {
       case NONE, BRIDGE -> Condition.SOUND;
-      case UNCHECKED, SEALED, EDITED, EMPTY, OLDER_RULES, WITHDRAWN_RULES -> Condition.MENDING;
+      case UNCHECKED, SEALED, EDITED_WITHOUT_LEADER, EDITED, EMPTY, OLDER_RULES, WITHDRAWN_RULES ->
+          Condition.MENDING;
       case GONE -> Condition.GONE;
       default -> Condition.DOUBTFUL;
     };
