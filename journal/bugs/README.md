@@ -45,6 +45,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
+- [slow-disks-and-a-pause-cost-many-elections](slow-disks-and-a-pause-cost-many-elections.md): With very slow disks, a short pause of the leader costs many elections
 - [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
 - [stale-pin-refuses-the-next-member](stale-pin-refuses-the-next-member.md): A removed member's pin refuses the next member's answer, if that one's switch has forgotten the flow
 - [standby-writes-over-a-put-back-table](standby-writes-over-a-put-back-table.md): A standby that is behind can write an older group over a table that was put back by hand, when its twin dies
