@@ -265,6 +265,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [final-checks-0.7.0](final-checks-0.7.0.md) | The same for 0.7.0, and the testers' leads that were tried |
 | [promises](promises.md) | Every promise of the design and the manual, each with an id |
 | [mid-checks-0.8.0](mid-checks-0.8.0.md) | The independent check in the middle of 0.8.0: each promise's verdict, and those that got weaker |
+| [final-checks-0.8.0](final-checks-0.8.0.md) | The checks of 0.8.0 after its last fixes, with those that failed or were not run |
 | [manual-runs](manual-runs.md) | Following the operator's manual from the release archive: what passed, and what failed |
 | [known-in-0.4.0](known-in-0.4.0.md) | What became of the faults known in 0.4.0 |
 | [known-in-0.6.0](known-in-0.6.0.md) | What became of the faults known in 0.6.0 |

@@ -2,7 +2,7 @@
 
 Every promise of the required design and of the manual of 0.8.0. Ids are stable: add new ones at the end of a table.
 A dash means that no limit is attached, and "Known" marks a [known issue](../docs/known-issues.md). The source is a page of `docs/`, unless it says otherwise.
-The pages `api`, `resources` and `monitoring` leave fields and single routes to the OpenAPI document, and `cli` leaves options to `--help`. Some fine points of a row are on the journal's pages of rare cases. [The check in mid-round](mid-checks-0.8.0.md) gives each row's verdict.
+The pages `api`, `resources` and `monitoring` leave fields and single routes to the OpenAPI document, and `cli` leaves options to `--help`. Some fine points of a row are on the journal's pages of rare cases. [The check in mid-round](mid-checks-0.8.0.md) and [the final one](final-checks-0.8.0.md#the-independent-check) give the verdicts.
 
 ## The design
 
@@ -30,18 +30,18 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 
 | Id | Promise | Limit or exception | Source |
 | --- | --- | --- | --- |
-| C1 | Killing, pausing, cutting off or restarting nodes may cost time but never a right answer. | Nodes do not lie; a disk keeps what it synced or loses it visibly; only Tern writes to switches; what a machine that was put back in time forgot is at a working member that answers within half a second, or has a receipt in reach. | guarantees |
+| C1 | Killing, pausing, cutting off or restarting nodes may cost time but never a right answer. | Nodes do not lie; a disk keeps what it synced or loses it visibly; only Tern writes to switches; what a machine that was put back in time forgot is at a working member that answers within half a second, or has a receipt in reach. A member that hangs for 10 s is out of reach. | guarantees, known-issues |
 | C2 | No promise of safety relies on a clock. | - | guarantees |
 | C3 | A change that got a 200 is on disk at a majority of input controllers. | With most disks lost the cluster stops, and only an operator gives changes up. | guarantees, known-issues |
 | C4 | Every saved change reaches every affected switch with one controller of each layer down, or a whole zone. | The switch must be reachable and accept the rules. Zones must be laid out as in Z1. | guarantees |
 | C5 | A switch always holds exactly the rules of all changes up to some group. | Not the agent's tables. Switches may stand at different groups. A restarted switch is empty until filled. | guarantees |
-| C6 | An edit by hand or a flush is repaired or reported within 2 s, also while the switch changes controllers. | Needs Open vSwitch 3.0; older ones wait for routine audits. | guarantees, changelog, switches |
-| C7 | A switch never returns to an older group, even across its own restart or a flush by hand. | `ovs-ctl restart` puts back what it saved, which passes no packet unless the agent knows it to be the newest. `tern adopt` changes history on purpose. | guarantees |
+| C6 | An edit by hand or a flush is repaired or reported within 2 s, also while the switch changes controllers. | Needs Open vSwitch 3.0; older ones wait for routine audits. If both controllers have started and heard no leader since, it is only reported. | guarantees, changelog, switches |
+| C7 | A switch never returns to an older group, even across its own restart or a flush by hand. | `ovs-ctl restart` puts back what it saved, which passes no packet unless the agent knows it to be the newest. `tern adopt` changes history on purpose. Known: a twin that is behind, over a table put back by hand as the driver dies. | guarantees, known-issues |
 | C8 | A change is applied whole or not at all. | After a 504 or no answer it may still be saved later. | guarantees |
 | C9 | Switches keep their rules and keep forwarding through any controller outage. | Needs `fail_mode=secure`. A switch that restarts in the outage stays empty until it ends. | guarantees, troubleshooting |
 | C10 | With one controller of each layer down, or a whole zone, a change is installed on the switches that are left within 10 s of its first sending. | The client tries another controller; switches are well, and write 25,000 rules a second and any one change within 3 s. Above capacity the time runs from the accepted sending. The known issues list where it breaks. | guarantees, known-issues |
 | C11 | With no majority a change is refused. | - | guarantees |
-| C12 | A node with an old or empty disk catches up before it votes or answers. | It may wait for another member, and after a reboot of all for a logical or chassis controller. | guarantees |
+| C12 | A node with an old or empty disk catches up before it votes or answers. | It may wait for another member, and after a reboot of all for a logical or chassis controller, which a peer may hear for it. | guarantees |
 | C13 | A read at any input controller sees every change that any of them acknowledged before it. | `/v1/status`, `/v1/members` and `/v1/audit` are one controller's view. Each page of a list has its own moment. | guarantees, api |
 | C14 | `installed` means that every affected switch has confirmed the change and none is known to have lost it, and it stays so unless a switch loses it, also across restarts of controllers. | A cached verdict may last some milliseconds more. | guarantees, changelog |
 | C15 | A dead or lagging switch holds up only the tenants that it carries. | Also a tenant that has left it, for changes that take access away or may repeat the leaving. An event past the history waits for every switch. After a restore or recovery, changes that cut traffic off wait for every switch. | guarantees, troubleshooting |
@@ -49,7 +49,7 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | C17 | A switch refuses a whole bundle from an out-of-date writer, so twins and whole tiers may overlap. | - | architecture |
 | C18 | A bundle of which the switch rejects a rule is not committed, and Tern keeps retrying. | Not asked first if the switch took rules of that form on that connection. | architecture, troubleshooting |
 | C19 | A fill that was held up cannot land after a newer one has come and been flushed. | - | architecture |
-| C20 | Logical and chassis controllers keep only receipts on disk, and a starting one writes nothing until it has caught up. | - | architecture |
+| C20 | Logical and chassis controllers keep only receipts on disk, and a starting one writes nothing until it has heard a leader and caught up. | - | architecture, changelog |
 | C21 | A crashed leader is replaced at once and a silent one after the election timeout; one that is slow, distant, on too narrow a line or has applied nothing for 2 s gives way. | Known: up to 10 s for a member that has just linked with the longest log but hangs. | architecture |
 | C22 | A chassis twin takes the lead at once if the link closes, after 70 ms of silence, or with a much quicker path, and takes a single switch that answers only it. | Up to 1 s under load or jitter. A slow switch or large bundle changes no hands. | architecture |
 | C23 | A failed chassis controller's switches spread over up to six others, on other hosts and in other zones. | - | architecture, operations |
@@ -69,9 +69,10 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | C37 | Logging never blocks, so a log that nobody reads stops no change. | Past 1 MiB queued, the oldest lines go and are counted. | monitoring, changelog |
 | C38 | A restarted chassis controller writes before it reads a table but confirms nothing until it has read it, and slow switches hold up no change to others. | It reads first where a switch was already lagging, or the history does not reach back. Known: past the history, a giant's changes wait until all its tables are compared. | architecture, changelog |
 | C39 | No tenant's change, caller without a token, backup or mass of open connections ends or freezes an input controller, and many large switches restarting do not run a chassis controller out of memory. | An unforeseen exception costs one request a 500. | changelog |
-| C40 | With no majority that has room on its disks, changes get a 503, while reads, installs and revocations go on. All resumes with no restart once there is room. | One full disk stops nothing. | operations |
+| C40 | With no majority that has room on its disks, changes get a 503, while reads, installs and revocations go on. All resumes with no restart once there is room. | One full disk stops nothing. A member that cannot even make a file for a snapshot's copy exits. | operations |
 | C41 | Each read and each 200 waits until a logical or chassis controller has the newest receipt, and all have it 100 ms later. | Unless all are silent for 1.5 s. | architecture, recovery |
 | C42 | A restart makes no event come twice, and no lost change read as installed. | Level 9. | changelog |
+| C43 | A leader that is rolled back with its memory does not outvote a member in reach that has a saved change, also after its restart or reboot. | After a loss of power everywhere it waits for an operator. Going back to 0.7.0 forgets the term that it led. | changelog |
 
 ## API
 
@@ -111,7 +112,7 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | A32 | Names have up to 128 letters of any script, digits, `_`, `.` and `-`, with case; descriptions 255 characters; labels 32 texts and 1,024 characters. | No leading `.` or `-`; ASCII keys; no commas in values. | resources |
 | A33 | Fields are checked as listed: `cidr` /8 to /30, outside reserved ranges, with no overlap in a network or router; `mtu` 576 to 9216; no port at the gateway's address; unicast `mac`, unique in the network and not `02:74:72`, `0e:74` or `0e:80` to `0e:8f`; unique `iface_id`, `datapath_id`, `tunnel_ip` and `ofport`. | Tenants' ranges may overlap. An operator's export of an older port may have the `0e` MACs. | resources |
 | A34 | An outside address, public prefix, seat, network key or `by_number` `ofport` passes to another tenant only after the switches that had it confirm the release or are forgotten. | Earlier is a 503 `unsettled`, or 409 in one change. A switch can stay away for 16,000 placed ports and 8 million networks and routers. | resources |
-| A35 | Past a quota or a listed limit (200,000 reached, 128,000 ports, 10,000 of other kinds, 16 groups a port, 1,000 rules or routes, 32 tokens, 64 million characters of labels, 400,000 rules a switch, 1.5 million distinct, 2 billion in all) a change gets 413. | A quota below today's use only stops growth, and does not hold for the change that creates the tenant. Rules are an upper estimate, which from level 9 counts a switch's own ports. | resources |
+| A35 | Past a quota or a listed limit (200,000 reached, 128,000 ports, 10,000 of other kinds, 16 groups a port, 1,000 rules or routes, 32 tokens, 64 million characters of labels, 400,000 rules a switch, 1.5 million distinct, 2 billion in all) a change gets 413. | A quota below today's use only stops growth, and does not hold for the change that creates the tenant. Rules are an upper estimate, which from level 9 counts a switch's own ports and all of a balancer's rules. | resources |
 | A36 | A change that would rewrite over 23 million rules, or 2 million for security groups, gets 413; the sizes in the table go through. | Never for deleting one tenant, patching `down_switches`, or one resource (unless it sets `dns_domain`). 10 s also depends on each switch's speed. | resources |
 | A37 | Each change that alters something gets an event, in order of installation, whose `ops` name every altered resource, also moved and cascaded ones. | `revision` is absent if it only deletes. | api |
 | A38 | A change held up 2 s gets an event with `installed: false`, and a second once installed. | Second events repeat only if switches have lost thousands of changes of over 100 tenants; the cursor can grow to 14 KiB. Past the history, the event has no `ops` and waits for every switch. | api |
@@ -126,8 +127,8 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | A47 | A connection is closed past 128 pipelined requests, 30 s of their waiting, or 120 s to begin or finish one; a tenant's 513th unanswered request and a third backup get 429. | A wait whose client hung up does not count. | api, changelog |
 | A48 | Long bodies and unread answers are held to 32 MiB a tenant, 32 MiB for all without a token and 128 MiB in all, and cannot exhaust memory. | 429, or the largest holder's oldest connection closes. Less with a heap under 512 MiB. | api, changelog |
 | A49 | With no room for kept answers (16 MiB a tenant, 24 with refusals) a new key gets 429, but a change that takes access away passes, and other callers can get only a long answer refused. | Long answers: 512 MiB for tenants, less under 8 GiB of heap. Once such changes fill the room again, `resources` is empty, and that tenant must send long ones singly. | api |
-| A50 | A change that could not be installed within 7 s gets a 429, within a second under overload and otherwise within 4.5 s, and nothing of it is applied. | Later if the controller is short of CPU. | api |
-| A51 | Under overload the tenants that lately caused the least work go first. | A change that has long waited, or returns with its key, can pass them. From level 9 it keeps its age at any controller. | api |
+| A50 | A change that could not be installed within 7 s gets a 429, within a second under overload and otherwise within 4.5 s, and nothing of it is applied. | Later if the controller is short of CPU. Known: a few take 4.5 s in an overload. | api, known-issues |
+| A51 | Under overload, turns alternate between the lightest tenant and the oldest retry, and a modest tenant's retry keeps its turn past 10 s. | From level 9 a retry keeps its age at any controller. | architecture, api, changelog |
 | A52 | A change of over 100 rules to a switch waits while that owes 25,000; smaller changes and those for other switches pass it. | Small ones wait while a switch owes 25,000 rules for small changes. | api |
 | A53 | A tenant over its share is slowed, and cannot keep another's large change or revocation out. | One change at a time; reads are spaced out. A request that waits too long gets 429. | tuning, changelog |
 | A54 | `wait=reachable` answers with `reached: true` once every switch that can be reached has confirmed, and names the others, which get the change when they return. | They keep their old rules until then, so a revocation is complete only with `installed`. | api |
@@ -208,7 +209,7 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | H5 | After `ovs-ctl restart` guests go on, with no controller, once the agent has checked the saved rules. | If a change came after the save, or the agent was down or hung, they wait for a controller, under a second. A crash, boot or Debian's restart empties the switch. | switches |
 | H6 | A port and its labelled interface may be made in either order, also in a move. | - | switches, resources |
 | H7 | `up` means that a living, set-up device with the label is plugged in and its rules are there; it falls if the device goes or is set down, the port is moved, disabled or deleted, or the switch restarts empty or is lost from sight. | It stays true, with `up_stale`, while no chassis controller speaks for the switch. `no-forward` and `no-receive` count as down. A device in another namespace counts as up. | resources, api, switches |
-| H8 | Tern never changes a guest's interface, so it keeps its number, label and qdiscs. | Whoever plugs it in sets it up. A port's `limits` replace its policing and QoS. | switches, guests |
+| H8 | Tern never changes a guest's interface, so it keeps its number, label and qdiscs. | Whoever plugs it in sets it up, but the agent does so again if a user-space switch has undone that. A port's `limits` replace its policing and QoS. | switches, guests |
 | H9 | An interface gets nothing unless its label names an enabled port on that switch. | Ports with `by_number`. | switches |
 | H10 | Of two interfaces with one label, the first keeps the port until it is unplugged, set down or gone. | - | switches |
 | H11 | A device that returns under an old label gets nothing until it is added again or relabelled, unless it is libvirt's or Nova's. | - | switches |
@@ -220,9 +221,9 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | H17 | The agent touches only Tern's zones, never lowers the kernel's table sizes, and leaves `nf_conntrack_tcp_loose` alone; resyncs leave meters alone. | - | switches, changelog |
 | H18 | A deleted switch is emptied once reachable, and until then the changes that removed its rules are not installed; `forget` ends that wait. | A forgotten switch that returns may reach another tenant. | switches |
 | H19 | Changing a `datapath_id` empties the old switch and gives its ports to the new one. | - | resources |
-| H20 | A port can send only untagged IPv4, IPv6 and ARP requests, from its own MAC and IP or its address pairs; IP protocol 0 is dropped. | - | packets |
+| H20 | A port can send only untagged IPv4, IPv6 and ARP requests, from its own MAC and IP or its address pairs; IP protocol 0 is dropped. | But see E2 and E3. | packets |
 | H21 | The sender's switch answers ARP for enabled, bound ports of its network, shared addresses and routed gateways, whatever the security groups. | Probes from 0.0.0.0 get no answer. | packets |
-| H22 | A frame goes to the port that has its destination IP now, otherwise by MAC; broadcasts and multicasts are dropped. | Except DHCP, VRRP and frames for appliances. | packets |
+| H22 | A frame goes to the port that has its destination IP now, otherwise by MAC; broadcasts and multicasts are dropped. | Except DHCP, VRRP, frames for appliances, and floods (E1, E2). | packets |
 | H23 | Gateways have MAC `02:74:72:00:00:00`, and answer pings that egress rules allow. | - | packets |
 | H24 | The longest prefix wins, a subnet beats an equal static route, and the way out is last; with no route, no next hop or TTL 1 the packet is dropped silently. | - | packets, resources |
 | H25 | Security groups are stateful, checked at sender and receiver, and match protocol, ports, ICMP type and remote end as written; a filtered port with none passes nothing. | `remote_group` means member ports, not their addresses elsewhere. | packets, resources |
@@ -253,7 +254,7 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | G11 | Live migration with `migrating_to` loses no connection and repeats no old packet, even while other switches lag, and can be given up with `null`. | Packets are lost while the VM is paused and until the agent hears its first frame. Some balanced connections break. User space drops some ms without `--disable-system-route`. Needs `nf_conntrack_tcp_loose` at 1. | guests, switches |
 | G12 | `migrated_from` clears when every switch has the change, or after a minute if the source is out of reach, with a new revision; earlier sources go on relaying; `up` is about the source until `switch` is patched. | Up to 15 `earlier_sources`. | guests |
 | G13 | A port with a range among its pairs forwards for others as a route's next hop. | Up to 10 pairs. It can pose as any port of its tenant in that range. | guests |
-| G14 | A shared address goes to the port that last sent a gratuitous ARP for it, with no controller, and has a MAC that never changes. | Up to 16 ports. Before an announcement, or after 5 s without the owner's agent, all get it. A missed announcement is mended by probes in about 5 s, unless two answer or none. It is in no security group. | guests |
+| G14 | A shared address goes to the port that last sent a gratuitous ARP for it, with no controller, and has a MAC that never changes. | Up to 16 ports. Before an announcement, or after 5 s without the owner's agent, all get it. A missed announcement is mended by probes in about 5 s, unless two answer or none. It is in no security group. With broadcast it is an announced address (E3), unless it has a MAC of its own. | guests |
 | G15 | VRRP multicasts reach the ports that share an address with the sender. | Groups must allow `vrrp` both ways. | guests |
 | G16 | A gateway drops what goes to 127/8, 169.254/16, 224/3 or UDP port 6081, what comes in from the router's own subnets, and tagged frames. | ICMP errors of an open connection pass. Tenants reach all else that the external network leads to. | guests |
 | G17 | A gateway that is cut off from the controllers, or was left behind by a restore, yields to its heir within about 2 s and passes nothing for the routers that moved. | Its agent must run (not for IPv4 after a restore), and ARP operations 24 and 25 must pass between the uplinks. | guests |
@@ -334,8 +335,8 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | F7 | New features get 409 `upgrading` until the level rises from 8 to 9, which happens by itself once every controller runs the new release and the last wave has passed. | - | operations, changelog |
 | F8 | Until the level rises, an input controller can go back to the older release. | A tier of 0.7.0 takes no switch back. | operations |
 | F9 | With releases side by side, a node that restarts comes back as the release that it was. | Do not replace what old nodes use. | operations |
-| F10 | An upgrade from 0.7.0 stops neither changes nor packets, and each switch moves to the new rules in one bundle. | Run `tern-attach` before and after. Older clusters go to 0.7.0 first. The changelog lists what breaks. | operations, changelog |
-| F11 | The second `tern-attach` of an upgrade removes what only the old release needed. | - | operations |
+| F10 | An upgrade from 0.7.0 stops neither changes nor packets, and each switch moves to the new rules in one bundle. | Run `tern-attach` first. Older clusters go to 0.7.0 first. The changelog lists what breaks. | operations, changelog |
+| F11 | Withdrawn: an upgrade from 0.7.0 needs no second `tern-attach`. | - | operations |
 | F12 | A node of the wrong release for its tier is not `ready`, and the status says so. | - | operations, changelog |
 | F13 | Ports bound by 0.2.0 keep working by number until labelled or moved, and labelling loses no connection. | A new or moved port needs its label at once. | resources, changelog |
 | F16 | A retry gets the first answer across an upgrade, and event cursors outlast rolling restarts. | - | changelog |
@@ -405,7 +406,7 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | V4 | `cidr6` can be added, changed or removed at any time, and ports keep the low halves of their addresses. | - | ipv6 |
 | V5 | A rule that does not name IPv6 never allows it; in an IPv6 rule `icmp` or 58 is ICMPv6, and the protocol is that behind any extension headers. | Neighbour discovery, advertisements and DHCPv6 need no rule. | ipv6 |
 | V6 | A port sends only from its `ip6` or an IPv6 range among its pairs. | - | ipv6 |
-| V7 | ICMPv6 of types 133 to 137, also behind extension headers or in fragments, and anything from or to link-local, multicast, loopback or IPv4-mapped addresses reach no other port, filtered or not. | - | ipv6 |
+| V7 | ICMPv6 of types 133 to 137, also behind extension headers or in fragments, and anything from or to link-local, multicast, loopback or IPv4-mapped addresses reach no other port, filtered or not. | Unless the port is open or its network has broadcast (E1 to E3). | ipv6 |
 | V8 | A stock guest gets its prefix, MTU and default route by advertisements (on request, each minute, within a second of a change) and its address by DHCPv6 or SLAAC, with no controller. | Off with `dhcp: false`. SLAAC only for the default address. No prefix delegation. Names and metadata go by IPv4. | guests |
 | V9 | The agent answers neighbour solicitations, also with `dhcp: false`, and a guest's address and route outlast it by over two hours. | Without it guests reach only known neighbours. 500 questions a second, in bursts of 1,000. | guests, ipv6 |
 | V10 | A guest that draws a random address is told that it is taken, and uses the right one. | Not ports with IPv6 pairs. A guest that never uses its MAC needs DHCPv6. | guests |
@@ -413,7 +414,7 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | V12 | A subnet whose `cidr6` lies in the `pool6` of its router's external network, by name or `auto`, reads `public6` and is routed outside untranslated; other prefixes never leave. | Only security groups guard it. The physical router must take the pool to be on the link. | ipv6 |
 | V13 | IPv6 fails over with IPv4, and a prefix that a tenant gives up waits like an outside address. | Only the quota on subnets bounds how many a tenant takes. | ipv6 |
 | V14 | The sender of too large a packet gets Packet Too Big, and an error passes as long as its connection would. | Some need the agent and must be whole: 1,000 a second from an address, 5,000 from a network. User space drops an outside error that quotes a fragment. | ipv6 |
-| V15 | These are refused: no IPv4 beside it, prefixes other than /64, shared IPv6 addresses, and IPv6 floating IPs, `dns_servers`, `host_routes`, `service_ip` and `tunnel_ip`. | - | ipv6 |
+| V15 | These are refused: no IPv4 beside it, prefixes other than /64, a single IPv6 address as a pair without broadcast, and IPv6 floating IPs, `dns_servers`, `host_routes`, `service_ip` and `tunnel_ip`. | - | ipv6 |
 
 ## Load balancers
 
@@ -510,3 +511,14 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | W3 | Several tenants' networks, routers and floating IPs may share a segment, and no two get the same address. | - | provider-networks |
 | W4 | Guests and machines find each other, also with no controller. Tern serves DHCP, advertisements, metadata and names there. | Each such hypervisor needs the uplink. No broadcast or multicast. | provider-networks |
 | W5 | To security groups, machines and other tenants' guests are the outside. What comes from the uplink with a port's address is dropped. | - | provider-networks |
+
+## Broadcast and open ports
+
+| Id | Promise | Limit or exception | Source |
+| --- | --- | --- | --- |
+| E1 | With `broadcast`, a broadcast or multicast reaches the network's ports on every switch, if the sender's egress rules and each receiver's ingress rules allow it. | Level 9; no provider network. An answer is a new connection. A later fragment passes only by a rule with no port. | ethernet |
+| E2 | An open port may send from any IP and any unicast MAC that is not reserved, and gets all floods and the frames for unknown MACs. | It needs `filtered: false` and no pairs. It can pose as any port or router of its network. | ethernet, resources |
+| E3 | An address that no port has goes to the guest that announces it, with no controller. A port with anti-spoofing may announce only such an address, within its pairs. | A reserved, unbound or disabled port does not hold its address so. Routers need the agent, find only the holder's own subnet, and follow a missed announcement within about 7 s. | ethernet |
+| E4 | Only an open port may advertise a router or serve DHCP. | Router solicitations and DHCPv6 reach no guest. Known: another port can answer an open port, or another subnet. | ethernet, known-issues |
+| E5 | A tenant with floods may be on 320 switches, with 256 such ports on one, and a port may cause 50,000 copies a second. | The last needs the agent. A switch routes to 1,024 announced addresses of a network. Fragmented floods reach fewer. | ethernet, resources |
+| E6 | Neutron's Geneve networks have broadcast, and their ports may turn port security off. A project past E5's limits loses broadcast, and no port. | The further port is refused if another needs floods. | ethernet, openstack |

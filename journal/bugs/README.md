@@ -21,6 +21,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if its handshake ended in fragments
 - [forged-flood-holds-up-its-targets-strangers](forged-flood-holds-up-its-targets-strangers.md): A flood from forged addresses holds up its target's new associations and IPv6 errors
 - [giant-tables-take-long-to-read](giant-tables-take-long-to-read.md): After all chassis controllers restart, a very large tenant's own changes can pass 10 s
+- [guarded-port-can-serve-dhcp](guarded-port-can-serve-dhcp.md): A port with anti-spoofing can answer an open port's DHCP
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
 - [heir-can-have-its-forerunners-identity](heir-can-have-its-forerunners-identity.md): An heir of an address pair can have an earlier holder's identity
 - [hung-member-delays-an-election](hung-member-delays-an-election.md): An election waits up to 10 s for a member with the longest log that hangs
@@ -43,6 +44,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
+- [routerless-subnet-asks-as-its-gateway](routerless-subnet-asks-as-its-gateway.md): With broadcast, a subnet with no router can take `gateway_ip` from the guest that has it
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
 - [slow-disks-and-a-pause-cost-many-elections](slow-disks-and-a-pause-cost-many-elections.md): With very slow disks, a short pause of the leader costs many elections

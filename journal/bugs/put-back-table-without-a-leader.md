@@ -8,18 +8,19 @@ Status: fixed
 
 **Cause.** Only the leader knows the commit point. After 5 s without it, a node went on from what the logical layer had, so as to repair edits while the input layer is down.
 
-**No system can do both.** Take two runs, each with no majority of input controllers, and chassis controllers that have just started.
+**With nothing but the table to go by, no system can do both.** Take two runs, each with no majority of input controllers, and chassis controllers that have just started.
 
 1. The last group is 5. A switch holds it, and someone adds a stray rule.
 2. Group 6 was saved and installed, and every controller that knew of it is down. Someone puts the table of group 5 back, with the same stray rule.
 
 The switch and all running controllers hold the same bytes in both. A repair in the first run is a bundle of group 5, and so in the second it is a bundle older than the switch has held.
+A note of the newest group, on the chassis controllers' disks or at the agent, would tell the runs apart while it lasts. So waiting is forced only once that is lost too, and otherwise it is a choice.
 
 | Option | Outcome |
 | --- | --- |
 | Bound the group by the reachable input controllers' logs | Not built. A minority can lack a saved group |
 | Bound it by receipts | Not built. An install waits for none, and a witness may come back empty |
-| Note each group on the chassis controller's disk | Not built. It adds a sync to each install, and the node may come back empty |
+| Note each group on the chassis controller's disk | Not built. It adds a sync to each install, and a node that comes back empty must still wait |
 | Repair only at the group that the table names | Not built. That is the bundle of the second run. If only an old version was put back, it would also bring revoked rules back |
 | **Write nothing, and report** | Chosen. Forward only has no exception for this, and an edit is promised to be repaired or reported. An emptied switch already waits so |
 
