@@ -28,6 +28,8 @@ Neutron changes first: OVN forwards on without it, and so does Tern on the way b
 | Back to OVN | 1.5 | 0.9 | 1.0 | 0.9 | 1.4 |
 | To Tern, Neutron 21 | 4.3 | 4.3 | 4.2 | 4.2 | 4.2 |
 | Back to OVN | 2.6 | 1.0 | 1.0 | 1.0 | 2.5 |
+| To Tern, Neutron 26, beside a run of tempest | 7.2 | 6.9 | 6.9 | 6.8 | 6.9 |
+| Back to OVN | 1.7 | 1.3 | 1.3 | 1.2 | 1.7 |
 
 Each row is from one run of `integrations/neutron/test --on DEBIAN ovn`, with three hosts and the user-space datapath on four cores. No forbidden ping arrived, and an SSH session lived through both moves.
 The way in is the longer, probably since the agent starts only after ovn-controller has removed its tunnels. The kernel datapath and systemd have not been tried.
@@ -41,8 +43,8 @@ Tests for 26 and 29 run in roots of their own (`tools/debian-root`), which take 
 - **`port_forwarding` loaded Neutron's own routers over Tern's,** as its requirement, in 21 too.
 - Wrong guesses: OVN's tunnels seemed broken, but they name a `local_ip`, which needs the system's routes that the tests had turned off. And a restarted Neutron on OVN hung, since it keeps its start time in a file named by a process id, which a namespace repeats.
 
-With real Nova, tempest has run only on 29. Of its plugin's scenarios 30 passed, and of its own 13. All others were skipped or refused with a reason, but one, whose [tap stayed down](bugs/user-space-switch-sets-a-new-tap-down.md).
-The list of expected refusals was completed after that run. Of the part `long`, only the manual, OpenTofu, recovery, migration and the burst have run in a root, and only on 21.
+With real Nova, tempest first ran on 29. Of its plugin's scenarios 30 passed, and of its own 13. All others were skipped or refused with a reason, but one, whose [tap stayed down](bugs/user-space-switch-sets-a-new-tap-down.md).
+The list of expected refusals was completed after that run, and [the later runs](neutron.md#runs-under-real-nova) have it. Of the part `long`, only the manual, OpenTofu, recovery, migration and the burst have run in a root, and only on 21.
 
 ## Port forwarding
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** tempest under real Nova, on Open vSwitch 4.0.
+**Found by** tempest under real Nova, on Open vSwitch 4.0 and 3.1.
 
 **How it showed.** Nova waited 300 s for `network-vif-plugged`, and failed the boot. The switch had added the tap while it was down, and the agent never saw it up.
 
@@ -15,3 +15,4 @@ With no Tern and no libvirt, a script that set each tap up within 10 ms of makin
 A binding's `ovs_create_tap` was not chosen, since only Nova 34 knows it. Setting up every labelled tap would overrule operators, and serve a namesake before it has its label.
 
 **Test.** `PluggingTest.aDeviceThatIsSetUpWhileTheSwitchOpensItEndsUp` holds the real switch at that write with `ptrace`, and sets the device up. Without the fix the port stays down. A device that is then set down on purpose stays so.
+Under tempest on 3.1 and busy cores, the agent mended 3 of the first 72 taps, and their guests booted.
