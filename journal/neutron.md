@@ -64,3 +64,24 @@ So it is refused, although that costs tempest scenarios that the prototype passe
 
 Neutron sends `network-vif-plugged` only when a status goes from DOWN to ACTIVE. A guest that is replugged quickly, or while nobody follows the feed, never reads as DOWN.
 So the driver sends the event itself whenever a port comes up that is ACTIVE already, and for every such port after a gap in the feed.
+
+## Runs under real Nova
+
+By `integrations/neutron/test --on DEBIAN`, on four cores with emulated guests. Most runs shared those cores with another. Neutron 26 and 29 ran under uWSGI, with `neutron-periodic-workers`.
+All came before ports could have port security off. "Refused" is a scenario that fails with the driver's reason, as the test demands.
+
+| Neutron | Code | Part | Result |
+| --- | --- | --- | --- |
+| 21 | `e1bf37e4` | lifecycle, and a guest on a VLAN | passed. The longest gap of a live migration was 0.21 s |
+| 21 | `e1bf37e4` | tempest | **failed**, and was stopped after the plugin: one guest's [tap stayed down](bugs/user-space-switch-sets-a-new-tap-down.md) |
+| 29 | with the tap's fix | lifecycle, and a guest on a VLAN | passed, with 0.41 s |
+| 29 | `cddf7de1` | tempest | the plugin passed: 30 scenarios, 6 refused, 4 skipped. The two other tests **failed**, for the first two causes below |
+| 21 | `cddf7de1`, with the tests of `9974ae3a` | tempest | passed. The plugin: 30, 5 refused, 2 skipped. Its own: 14, 9 refused, 1 skipped. All 5 that must notice unfiltered ports did |
+| 26 | the same | the move from OVN and back | passed, with [gaps](from-ovn.md#all-hosts-at-once) of up to 7.2 s |
+| 29 | the same | tempest, without the plugin | all 5 noticed unfiltered ports. Its own **failed**: 13 passed, 9 refused, 1 skipped, and `test_network_basic_ops` had no answer to its first ping in 30 s |
+
+So each scenario that should pass on 29 has, but never all in one run. Tempest and the lifecycle have not run on 26.
+
+- **A restarted Neutron answered 403** to four of its first requests. It loads its policies at a process's first request, with no lock against its other threads. The driver has no part in that, and the tests now load them at the start.
+- **`test_port_update_new_security_group` passed with nothing filtered.** It is content with one lost ping, and a real guest is still booting then. In that check `test_remote_group` takes its place, and each scenario must now fail in a ping: a 403 had counted too.
+- **The unanswered ping** most likely met a slow boot, since two clouds ran tempest on the four cores. The port was up 8 s before the pings began. When they ended, the console's length was that of a guest that has its lease and no metadata yet, and Nova's next request for metadata came only then. The scenario had passed in the earlier run.
