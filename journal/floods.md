@@ -82,6 +82,17 @@ Neutron has no setting for broadcast, so the driver asks for it on every Geneve 
 
 On the kernel datapath, six cases of `EthernetTest` passed: floods within groups, 256 ports on a switch, and announced and formerly shared addresses. Open ports and `WideFloodTest` have run only in user space.
 
+## What it costs those that use none of it
+
+`tern bench --scale 0.2 --duration 15s` ran three times on each side, in turn, on five cores. Other tests ran on the same machine, and the five were four fifths full, so the times are rough.
+
+| | Rules on the switches | Controllers' cores | Install p50, ms |
+| --- | --- | --- | --- |
+| before | 754,651 | 3.89, 3.99, 3.70 | 37, 38, 18 |
+| after | 754,651 | 4.00, 4.02, 4.01 | 61, 46, 53 |
+
+The runs of one build differ by more than the 3% that it may cost, so they do not settle that.
+
 ## What is left
 
 - No MAC is learned. Frames for a guest behind a bridge go to every open port of the network, and count as floods.
