@@ -113,14 +113,27 @@ With those rules, `PairHeirsTest` and `GatewayTest` passed on the kernel.
 | kernel | 8302 | **failed** in round 26: [a wrong verdict](packet-model.md#wrong-guesses). That conversation passes in user space with the model corrected. The seed has not been played to its end |
 | user space | 11301 | **failed** in round 29 on a wrong verdict, and then in round 43 on [a leak](bugs/unfiltered-syn-passes-as-a-reply.md). The earlier rules had both |
 | user space | 0, `PastLeaks`, 11301 | passed with those fixed: 11301 in 120 rounds |
-| user space | 11302 | **failed** in round 64, conversation 57242: between two tenants' IPv6 prefixes, a server's segment was lost after the gateway had moved and come back, and the switch of both guests had restarted. It fails alone too, also with the earlier rules for connections. The cause is not known |
+| user space | 11302 | **failed** in round 64, conversation 57242: between two tenants' IPv6 prefixes, a server's segment was lost after the gateway had moved and come back, and the switch of both guests had restarted. It fails alone too, also with the earlier rules for connections. It was [a bug](bugs/second-copy-of-a-fragment-teaches-nothing.md), since fixed |
+| user space | 0, `PastLeaks` | passed with the rules of `c22cba01`, which have that fix: 102 rounds |
+| user space | 11302 | Conversation 57242 passed alone with those rules. The seed has not been played to its end |
+| user space | `ProviderModelTest`, 0 | passed with those rules: 203 rounds, 757 pairs |
+| user space | 12401 | **failed** with those rules in round 139, conversation 132013: [a gateway had learnt no opener from fragments](bugs/openers-fragments-teach-no-gateway.md). It was not replayed |
+
+The rules of `c22cba01` came before those for broadcast and for ports without port security. The model has not run on the kernel with them.
 
 On the kernel the model lets a migration's destination know what its source knew, but does not require it.
 
 ## The suite on the kernel datapath
 
-With the hand-over, `HandOverTest`, `LiveMigrationTest`, `IcmpTest`, `BalancerTest`, `CachedFlowsTest`, `GatewayTest` and `Ipv6Test` passed there. The whole suite has not run since.
-`ProviderNetworkTest.aLiveMigrationLosesNoPingAndKeepsConnectionsToMachines` **fails** there: it loses one or two pings, 20 ms apart, also with the hand-over taken out.
+At `e1bf37e4`, with the hand-over and provider networks, `tools/kernel-test` ran without the packet models, as three guests on six cores. It took 58 minutes. Of 492 tests, 438 passed, 50 were skipped or expected to fail, and **four failed**.
+That was before the rules for broadcast and for ports without port security.
+
+| Failed | Why |
+| --- | --- |
+| `ProviderNetworkTest.aLiveMigrationLosesNoPingAndKeepsConnectionsToMachines` | It lost two pings, in the test's own tagging bridge. In alternating runs of a copy of the test, 4, 3, 11 and 1 were lost while that bridge learnt addresses, all about when the guest announced itself, and none in four runs while it did not. The test's guest still sends from its source then, as no real one does, which probably misleads the bridge. That bridge now learns nothing, and the one between the hosts still does. The test then passed at `17d7a30d` |
+| `OpenersTest.aCallThroughAMigratingApplianceNeedsNoRuleForItsReverse` | It is expected to fail, and passed. [That bug](bugs/call-through-a-migrating-appliance-is-contested.md) is now expected only in user space |
+| `SequencesTest.aConnectionLastsJustAsLongAsItsRule`, seed 1 | After two failovers and three cold migrations, the last away from the gateway, the first datagram from outside to the floating IP was lost. The guest's had just passed. The cause is not known. It passed once alone at `17d7a30d`, which explains nothing |
+| `PluggingTest.anInternalDeviceInAnotherNamespaceCountsAsUp` | The switch had replaced the renamed device with a new one, as it does [when it next adds a port](bugs/internal-device-reads-as-up.md). What made it do so then is not known. It was not run again |
 
 With the rules of `320ad983` or `8d132e3c`, ten classes ran and none failed: `IcmpTest`, `CachedFlowsTest`, `GatewayTest`, `WayOutTest`, `Ipv6Test`, `BalancerTest`, `ConnectionsTest`, `PairHeirsTest`, `OddPacketTest` and `LiveMigrationTest`.
 `OpenersTest` was stopped near its end, with no failure. The others have not run there since.

@@ -82,7 +82,7 @@ A UDP flow that the groups allow in both directions is still contested, as betwe
 
 ## What is left
 
-- `ProviderModelTest` has no complete run: seed 0 stops in round 121, at [an open bug](bugs/routed-call-waits-for-a-migration.md). Nothing here has run on the kernel's datapath, or with a real VLAN device.
+- `ProviderModelTest` has passed only seed 0, in user space, once [a bug](bugs/routed-call-waits-for-a-migration.md) was fixed. `ProviderNetworkTest` [has run on the kernel's datapath](open-faults.md#the-suite-on-the-kernel-datapath). Nothing has run with a real VLAN device.
 - Balancers and pairs with a MAC of their own are refused. A pair's MAC is lost where the source MAC holds the destination.
 - A machine's gratuitous ARP reaches no guest, and no MLD report leaves, which a snooping switch needs. Both need a flood.
 - A guest sees the gateway's MAC as the source of every machine's packet. One that answers to that MAC, and not by ARP, is not heard.

@@ -18,6 +18,9 @@ one key, and the user-space tracker took them for duplicates. The copies now get
 **What is left.** The guest's switch has forgotten too, or has heard no whole answer, when it sends the fragments, and then forgets once more.
 Only its first fragment can tell an opener from a reply, but the user-space tracker commits a datagram by the actions of its last.
 
+The packet model's seed 12401 met another case in round 139, conversation 132013, in user space. A guest called another tenant's balancer, from floating IP to floating IP on one gateway, which then forgot. The member spoke first, and the client sent only fragments, though its switch was sure.
+The client's entry at the gateway had no mark of an opener afterwards, and once the guests' switch had forgotten too, an answer was lost. Why no note was made is not known. It was not replayed, has no test, and is not in `KnownFaults`.
+
 | Rejected | Why |
 | --- | --- |
 | Believe the later fragments | A reply would turn its flow round, which then outlives its ingress rule |
