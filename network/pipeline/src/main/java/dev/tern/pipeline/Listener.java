@@ -47,11 +47,11 @@ record Listener(Port port, Port.Binding here, SubnetRecipe.Segment subnet) {
       ask.addAll(Screening.SEND);
       Match first = IP.with(MatchField.IP_SRC, 0).with(MatchField.IP_DST, Packets.unsigned(-1));
       rules.add(Table.DHCP.rule(0, AntiSpoofing.from(port, here, port.mac()).and(first), ask));
-      // It hears the requests, and could answer each at the client's own MAC.
-      Match answer =
-          IP.with(MatchField.IP_PROTO, Packets.UDP).with(MatchField.UDP_DST, Packets.DHCP_CLIENT);
-      rules.add(Table.FORWARD.rule(4, answer.and(Register.SEAT.is(here.seat()))));
     }
+    // It hears guests' requests, and could answer each at the client's own MAC.
+    Match answer =
+        IP.with(MatchField.IP_PROTO, Packets.UDP).with(MatchField.UDP_DST, Packets.DHCP_CLIENT);
+    rules.add(Table.FORWARD.rule(4, answer.and(Register.SEAT.is(here.seat()))));
     IpAddress ip6 = port.ip6();
     if (ip6 == null) {
       return rules;

@@ -208,13 +208,14 @@ final class Resolution {
         Table.REWRITE.call());
   }
 
-  /** Has a subnet's router ask for an address of it. */
+  /** Has a subnet's router ask for an address of it. With none, a guest may have the gateway's. */
   static Rule asking(SubnetRecipe.Segment subnet) {
+    int asker = subnet.routed() ? subnet.gatewayIp() : subnet.cidr().base();
     return Table.RESOLVED.rule(
         2,
         Packets.within(
             NETWORK.is(subnet.network()).and(NO_PORT), ADDRESS.slice().field(), subnet.cidr()),
-        List.of(Action.set(Question.ASKING_ROUTER, Packets.unsigned(subnet.gatewayIp()))),
+        List.of(Action.set(Question.ASKING_ROUTER, Packets.unsigned(asker))),
         Asking.ask(Question.NEIGHBOUR_WANTED));
   }
 }

@@ -213,6 +213,17 @@ class EthernetTest {
         .isEmpty();
   }
 
+  @Test
+  void norDoesAnotherPortAnswerAnOpenPortsRequestWhereTheAgentLeases() {
+    broadcast("red", true);
+    Vm asker = open("asker", "10.0.1.2", "hv-0");
+    Vm rogue = site.vm("red", "rogue", "10.0.1.3", "hv-1", ALL);
+
+    assertThat(hearers(rogue, udp(rogue.port().end(67), asker.port().end(69)), asker))
+        .containsExactly(asker);
+    assertThat(hearers(rogue, udp(rogue.port().end(67), asker.port().end(68)), asker)).isEmpty();
+  }
+
   /** In the first case the pairs are ranges, and in the second the addresses themselves. */
   @ParameterizedTest
   @ValueSource(strings = {"10.0.1.96/28 fd00:1::/112", SPARE + " " + SPARE6})
@@ -265,6 +276,21 @@ class EthernetTest {
     assertThat(neighbour.pings(SPARE, 56)).isTrue();
     broadcast("red", true);
     assertCarries(neighbour.device(), "10.0.1.4", holder.device(), SPARE);
+  }
+
+  /** A guest may be the router of such a subnet. */
+  @Test
+  void withNoRouterNoQuestionClaimsTheGatewaysAddress() {
+    site.install("{'op':'patch','kind':'subnet','tenant':'red','name':'a','router':null}");
+    broadcast("red", true);
+    Vm holder = holder("holder", "10.0.1.2", "hv-0", SPARE);
+    Vm neighbour = site.vm("red", "neighbour", "10.0.1.4", "hv-1", CLIENT);
+    holder.run("ip address add %s/32 dev eth0".formatted(SPARE));
+    holder.run("ip neighbour replace 10.0.1.1 lladdr %s dev eth0 nud stale".formatted(OTHER_MAC));
+    neighbour.run("ip neighbour replace %s lladdr 0e:74:0a:00:01:64 dev eth0".formatted(SPARE));
+
+    assertThat(neighbour.pings(SPARE, 56)).isTrue();
+    assertThat(holder.run("ip neighbour show 10.0.1.1")).contains(OTHER_MAC);
   }
 
   @Test
