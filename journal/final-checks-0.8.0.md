@@ -16,7 +16,7 @@ It covers `e1bf37e4` to `24509f47`.
 | [A full disk during a snapshot's copy](bugs/full-disk-stops-a-copying-member.md) | Nothing is lost. A file that cannot be made still stops the member, as that page says |
 | [A tap that is set up again](bugs/user-space-switch-sets-a-new-tap-down.md) | None. News that overflows the agent's socket is lost, as if the agent were away |
 | [Turns by age](bugs/modest-payer-starves-after-ten-seconds.md) | No wrong answer. The median is of the payers that wait, so floods that are over half of those keep their turns by age |
-| [Floods](floods.md), against the nine findings of their review | Seven are mended. DHCP is [only half mended](bugs/guarded-port-can-serve-dhcp.md). The mending of shared addresses with no router [made a new bug](bugs/routerless-subnet-asks-as-its-gateway.md) |
+| [Floods](floods.md), against the nine findings of their review | Seven are mended. DHCP is [only half mended](bugs/guarded-port-can-serve-dhcp.md). The mending of shared addresses with no router [made a new bug](bugs/routerless-subnet-asks-as-its-gateway.md). `77cd3532` has since mended both |
 
 With broadcast, a pair's range may also claim another's virtual IP, or an unbound or disabled port's address. In 0.7.0 Neutron's driver gave a range only its own project's reserved addresses. The manual called all these free, and now names them.
 

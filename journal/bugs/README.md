@@ -21,7 +21,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if its handshake ended in fragments
 - [forged-flood-holds-up-its-targets-strangers](forged-flood-holds-up-its-targets-strangers.md): A flood from forged addresses holds up its target's new associations and IPv6 errors
 - [giant-tables-take-long-to-read](giant-tables-take-long-to-read.md): After all chassis controllers restart, a very large tenant's own changes can pass 10 s
-- [guarded-port-can-serve-dhcp](guarded-port-can-serve-dhcp.md): A port with anti-spoofing can answer an open port's DHCP
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
 - [heir-can-have-its-forerunners-identity](heir-can-have-its-forerunners-identity.md): An heir of an address pair can have an earlier holder's identity
 - [hung-member-delays-an-election](hung-member-delays-an-election.md): An election waits up to 10 s for a member with the longest log that hangs
@@ -44,7 +43,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
-- [routerless-subnet-asks-as-its-gateway](routerless-subnet-asks-as-its-gateway.md): With broadcast, a subnet with no router can take `gateway_ip` from the guest that has it
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
 - [slow-disks-and-a-pause-cost-many-elections](slow-disks-and-a-pause-cost-many-elections.md): With very slow disks, a short pause of the leader costs many elections
@@ -268,6 +266,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [group-is-read-without-barrier](group-is-read-without-barrier.md): A member with no majority told how a group stands from its old state
 - [growth-leaves-no-receipt](growth-leaves-no-receipt.md): A change of members leaves no receipt
 - [guarded-comparison-deletes](guarded-comparison-deletes.md): A comparison that said it deleted nothing deleted a router and a group
+- [guarded-port-can-serve-dhcp](guarded-port-can-serve-dhcp.md): A port with anti-spoofing can answer an open port's DHCP
 - [guests-benchmark-ends-its-record-early](guests-benchmark-ends-its-record-early.md): `tern bench --guests` failed its own check
 - [hairpin-from-service-port-goes-dark](hairpin-from-service-port-goes-dark.md): A member that called its UDP balancer from the service's port went dark
 - [half-cut-shard-gets-all-refused](half-cut-shard-gets-all-refused.md): A chassis shard whose only logical controller is cut off gets every tenant refused
@@ -622,6 +621,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [revoked-token-issues-another](revoked-token-issues-another.md): A revoked operator token issued a new one, and took a backup, at a follower that had been paused
 - [rotate-leaves-old-tokens](rotate-leaves-old-tokens.md): One lost answer stopped `tern token rotate` with old tokens alive
 - [routed-call-waits-for-a-migration](routed-call-waits-for-a-migration.md): A machine's call through a router waited for its guest's migration to end
+- [routerless-subnet-asks-as-its-gateway](routerless-subnet-asks-as-its-gateway.md): With broadcast, a subnet with no router can take `gateway_ip` from the guest that has it
 - [rules-8-read-as-another-cluster](rules-8-read-as-another-cluster.md): Rules 8 read as another cluster's rules 4
 - [running-port-deleted-without-force](running-port-deleted-without-force.md): Deleting or patching a running port by name cut its guest off, with only a warning
 - [same-ping-id-shut-out-by-source-nat](same-ping-id-shut-out-by-source-nat.md): Of two guests that pinged one host with one id, the second got no answer
