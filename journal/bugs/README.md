@@ -45,7 +45,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
-- [slow-disks-and-a-pause-cost-many-elections](slow-disks-and-a-pause-cost-many-elections.md): With very slow disks, a short pause of the leader costs many elections
 - [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
 - [stale-pin-refuses-the-next-member](stale-pin-refuses-the-next-member.md): A removed member's pin refuses the next member's answer, if that one's switch has forgotten the flow
 - [standby-writes-over-a-put-back-table](standby-writes-over-a-put-back-table.md): A standby that is behind can write an older group over a table that was put back by hand, when its twin dies
@@ -661,6 +660,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [silent-server-stops-every-status](silent-server-stops-every-status.md): One silent Neutron server stopped the statuses of all projects
 - [slow-agent-judges-too-early](slow-agent-judges-too-early.md): An agent that started slowly judged a shared address too early
 - [slow-clocks-shut-out-the-last-disk](slow-clocks-shut-out-the-last-disk.md): Two empty members whose clocks were behind ignored the last disk for good
+- [slow-disks-and-a-pause-cost-many-elections](slow-disks-and-a-pause-cost-many-elections.md): With very slow disks, a short pause of the leader cost many elections
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
 - [slow-follower-evicts-healthy-replicas](slow-follower-evicts-healthy-replicas.md): A slow follower and the leader fight over the map
 - [slow-link-backup-fails](slow-link-backup-fails.md): `tern backup` could not succeed over a slow line

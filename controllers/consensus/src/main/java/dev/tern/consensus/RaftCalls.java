@@ -38,6 +38,7 @@ import dev.tern.node.ProtocolException;
 import io.netty.buffer.ByteBuf;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
@@ -219,17 +220,18 @@ final class RaftCalls {
     return reply instanceof RequestVoteResponse response && response.getGranted();
   }
 
-  private Message vote(RequestVoteRequest request) {
-    return Uncheck.get(
-        () -> folder.answeringCandidate(() -> node.handleRequestVoteRequest(request)));
+  private Message vote(PeerLink from, RequestVoteRequest request) {
+    Message response =
+        Uncheck.get(() -> folder.answeringCandidate(() -> node.handleRequestVoteRequest(request)));
+    if (granted(response)) {
+      preVotes.voted(from.name(), System.nanoTime());
+    }
+    return response;
   }
 
   private Message preVote(PeerLink from, RequestVoteRequest vote) {
     Message response = CorrectedReplies.toPreVote(node, vote, folder.promises().term());
-    if (granted(response)
-        && node.getNodeState() == State.STATE_CANDIDATE
-        && voteTimer.awaitsVotes()) {
-      // The asker has yet to get this member's request, and would only begin the election again.
+    if (granted(response) && wouldOnlyElectAgain(from)) {
       return ((RequestVoteResponse) response).toBuilder().setGranted(false).build();
     }
     if (granted(response)) {
@@ -237,6 +239,13 @@ final class RaftCalls {
       preVotes.granted(from.name(), vote.getTerm(), System.nanoTime());
     }
     return response;
+  }
+
+  /** Whether the asker has yet to get this member's request, or to hear from the winner. */
+  private boolean wouldOnlyElectAgain(PeerLink asker) {
+    long timeout = TimeUnit.MILLISECONDS.toNanos(node.getOptions().getElectionTimeoutMs());
+    return (node.getNodeState() == State.STATE_CANDIDATE && voteTimer.awaitsVotes())
+        || preVotes.awaitsWinner(asker.name(), timeout, System.nanoTime());
   }
 
   void receive(PeerLink from, Message request, RpcRequestClosure done) {
@@ -263,7 +272,7 @@ final class RaftCalls {
       }
       case RequestVoteRequest asked -> {
         RequestVoteRequest vote = LeaversVote.eased(node, snapshotEnd.get().index(), asked);
-        answer(done, vote.getPreVote() ? preVote(from, vote) : vote(vote));
+        answer(done, vote.getPreVote() ? preVote(from, vote) : vote(from, vote));
       }
       case TimeoutNowRequest now -> answer(done, node.handleTimeoutNowRequest(now, done));
       case ReadIndexRequest read -> readIndex(read, done);

@@ -24,6 +24,8 @@ public final class PreVoteOrder {
   private long yieldedInTerm;
   private long yieldedAtNanos;
   private boolean yieldedToLower;
+  private String votedFor = "";
+  private long votedAtNanos;
 
   public PreVoteOrder(String self, long tickNanos, BooleanSupplier caughtUp) {
     this.self = self;
@@ -34,6 +36,7 @@ public final class PreVoteOrder {
 
   public void heardLeader(long nowNanos) {
     heardLeader = true;
+    votedFor = "";
     heardLeaderAtNanos = nowNanos;
   }
 
@@ -58,6 +61,20 @@ public final class PreVoteOrder {
       yieldedAtNanos = nowNanos;
       yieldedToLower = peer.compareTo(self) < 0;
     }
+  }
+
+  /** This member has saved its vote. */
+  public void voted(String candidate, long nowNanos) {
+    votedFor = candidate;
+    votedAtNanos = nowNanos;
+  }
+
+  /**
+   * Whether to refuse a peer its pre-vote, since another may just have won. JRaft times the silence
+   * from before the vote was saved, so on slow disks the voters would depose each winner at once.
+   */
+  public boolean awaitsWinner(String peer, long timeoutNanos, long nowNanos) {
+    return !votedFor.isEmpty() && !votedFor.equals(peer) && nowNanos - votedAtNanos < timeoutNanos;
   }
 
   /** Whether to ask for no pre-votes just now. */

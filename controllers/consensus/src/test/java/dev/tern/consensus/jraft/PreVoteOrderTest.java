@@ -29,6 +29,18 @@ class PreVoteOrderTest {
   }
 
   @Test
+  void aVoterLetsNoOtherStandUntilTheWinnerHasHadTimeToBeHeard() {
+    long timeout = 100 * MILLI;
+    assertThat(a.awaitsWinner("b", timeout, 0)).isFalse();
+    a.voted("c", 800 * MILLI);
+    assertThat(a.awaitsWinner("b", timeout, 899 * MILLI)).isTrue();
+    assertThat(a.awaitsWinner("c", timeout, 801 * MILLI)).as("its own candidate").isFalse();
+    assertThat(a.awaitsWinner("b", timeout, 900 * MILLI)).isFalse();
+    a.heardLeader(810 * MILLI);
+    assertThat(a.awaitsWinner("b", timeout, 811 * MILLI)).as("if that then crashes").isFalse();
+  }
+
+  @Test
   @KnownBug("slow-disks-delay-the-election")
   void onlyOneStandsAtASecondCrossingToo() {
     candidatesAfterCrossingAt(0);
