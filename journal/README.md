@@ -261,6 +261,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [bound](bound.md) | The runs of 0.5.0 |
 | [figures-0.6.0](figures-0.6.0.md) | The runs of 0.6.0 |
 | [figures-0.7.0](figures-0.7.0.md) | The runs of 0.5.0 to 0.7.0 that other entries cite |
+| [figures-0.8.0](figures-0.8.0.md) | The runs of 0.8.0, beside 0.7.0, the first version, the floor and OVN |
 | [final-checks](final-checks.md) | The checks of 0.5.0 after its last fix, with those that failed or were not run |
 | [final-checks-0.7.0](final-checks-0.7.0.md) | The same for 0.7.0, and the testers' leads that were tried |
 | [promises](promises.md) | Every promise of the design and the manual, each with an id |
