@@ -16,6 +16,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [emptied-cache-loses-a-ping-in-a-flood](emptied-cache-loses-a-ping-in-a-flood.md): On the kernel datapath, a flood can cost another tenant a packet if the cache is emptied by hand
+- [errors-miss-a-connection-picked-up-from-fragments](errors-miss-a-connection-picked-up-from-fragments.md): ICMP errors for a server are judged as for port 0, if its switch picked the connection up from fragments
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [fault-beyond-an-uplink-causes-no-failover](fault-beyond-an-uplink-causes-no-failover.md): A gateway is not replaced for a fault beyond its uplink's live link
 - [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if its handshake ended in fragments
@@ -28,6 +29,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
+- [measured-fragments-teach-no-unfiltered-server](measured-fragments-teach-no-unfiltered-server.md): An unfiltered server's answers wait, if fragments picked its connection up on the way to a narrower network
 - [missed-return-of-a-member-needs-a-restart](missed-return-of-a-member-needs-a-restart.md): A lower controller that missed a member's return needs a restart to follow it
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
