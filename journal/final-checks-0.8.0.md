@@ -32,4 +32,4 @@ With broadcast, a pair's range may also claim another's virtual IP, or an unboun
 | Tempest with no filtering | One scenario that could pass by chance has made way for another, and each must now fail in a ping |
 | The packet model | No verdict changes without floods. With them it excuses the very bytes that an open neighbour has sent, which is sound. It also excuses any ARP or solicitation from a MAC of the network, so it cannot notice a false claim |
 
-[No seed of the model with floods has played to its end](floods.md#the-packet-model), and seed 3's stray solicitation is unexplained.
+No seed of the model with floods had played to its end by then. [One has since](floods.md#the-packet-model), and seed 3 has played past its stray solicitation.

@@ -69,16 +69,37 @@ Neutron has no setting for broadcast, so the driver asks for it on every Geneve 
 
 ## The packet model
 
-**No seed of `FloodModelTest` has played to its end.** None has shown a frame at another tenant or past a group since the fragments above.
+**Of six seeds of `FloodModelTest`, only seed 1 has played to its end.** Four stopped at bugs that need no flood. None has shown a frame at another tenant or past a group since the fragments above.
+The first runs:
 
 | Seed | Stopped in round | Why |
 | --- | --- | --- |
 | 0 | 62 | [An older bug](bugs/new-syn-is-refused-by-a-contested-entry.md), which needs no flood. It was not played after the review |
 | 1 | 12 | An open port was answered for its own address. Two of its rules in `LINK` had one priority |
 | 1 | 41 | The first fix had the agent answer no asker with its own MAC, and a required answer was lost. Now the priorities differ instead |
-| 1 | 95 | A trace took an open port to answer for a routed address that no port had, as it is meant to, and the model expected a drop. The model has yet to learn that |
-| 2 | 7 | The model called an open port's ARP from another port's MAC a leak, though it stayed on its network. It now excuses just the bytes that an open port of that tenant and network has sent. Not played again |
-| 3 | 23 | It looks the same, with a solicitation. Its sender was not looked up, and it was not played again |
+| 1 | 95 | A trace took an open port to answer for a routed address that no port had, as it is meant to, and the model expected a drop. The model has since learnt that |
+| 2 | 7 | The model called an open port's ARP from another port's MAC a leak, though it stayed on its network. It now excuses just the bytes that an open port of that tenant and network has sent |
+| 3 | 23 | It looks the same, with a solicitation. Its sender was not looked up |
+
+Then came these, in user space, on the rules of `77cd3532`:
+
+| Seed | Result | Why |
+| --- | --- | --- |
+| 1 | Passed: 107 rounds, 794 pairs, 164,724 packets | The model now names the port that a trace takes to answer, and judges the groups on the way to it |
+| 2 | Stopped in round 98 | [An error for a server was lost](bugs/errors-miss-a-connection-picked-up-from-fragments.md). A test then showed that one can also outlive its rule |
+| 3 | Stopped in round 86 | The same. So the exception for an open port's bytes covers its solicitation too |
+| 4 | Stopped in round 47 | The model's fault. A trace also guesses for the former MAC of a shared address |
+| 5 | Stopped in round 26, and so did its conversation alone | [An unfiltered server's answer was lost](bugs/measured-fragments-teach-no-unfiltered-server.md). The shared address and the open port were suspected first, and three trials ruled them out |
+| 4 | Ended by hand after four minutes, with no failure until then | With that guess in the model |
+| 5 | Its conversation alone passed | With that bug in `KnownFaults`. The whole seed was not played again |
+
+**The exception is sound.** The manual lets an open port send from any IP and any MAC that is not reserved, and floods ARP for a free address whatever the groups say. The model draws no reserved MAC for it.
+But the excuse beside it took any ARP or solicitation from a MAC of the network, so no false claim could be noticed. Now a neighbour must have sent those very bytes, and be open, or claim its own address or a free one within its pairs.
+Only seeds 4 and 5 were played with that, and no mutant has tried it. Questions from the routers' MAC are still excused unread.
+
+Floods are not yet drawn with every other feature. They are single frames between the rounds, and no guest of the model answers for an announced address, so no conversation runs over one.
+
+Both tests of `77cd3532`, for [DHCP](bugs/guarded-port-can-serve-dhcp.md) and for [a subnet with no router](bugs/routerless-subnet-asks-as-its-gateway.md), fail without their fixes.
 
 On the kernel datapath, six cases of `EthernetTest` passed: floods within groups, 256 ports on a switch, and announced and formerly shared addresses. Open ports and `WideFloodTest` have run only in user space.
 
