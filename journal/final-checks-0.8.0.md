@@ -2,16 +2,17 @@
 
 ## The independent check
 
-Someone who wrote none of the code brought [the list of promises](promises.md) up to date, read the last changes for a loss, a leak or a wrong answer, and held records of clients' requests against the promises.
+Someone who wrote none of the code brought [the list of promises](promises.md) up to date, and read the last changes for a loss, a leak or a wrong answer.
 [The check in mid-round](mid-checks-0.8.0.md) came before.
 
 ### What the reading found
 
-It covers `e1bf37e4` to `24509f47`.
+It covers `e1bf37e4` to `415e990b`, and no later fix.
 
 | Change | Finding |
 | --- | --- |
 | [The stored term led](bugs/restarted-leader-forgets-that-it-resumed.md), and [relayed receipts](bugs/rebooted-member-without-a-witness-is-outvoted.md) | None |
+| [Voters that wait for the winner](bugs/slow-disks-and-a-pause-cost-many-elections.md) | None. It only refuses pre-votes, for one timeout at most |
 | [The chassis layer's floor](bugs/put-back-table-without-a-leader.md) | No write passes it. Its proof claimed too much: the two runs are alike only if neither a disk nor the agent has noted the newest group. The text now says so |
 | [A full disk during a snapshot's copy](bugs/full-disk-stops-a-copying-member.md) | Nothing is lost. A file that cannot be made still stops the member, as that page says |
 | [A tap that is set up again](bugs/user-space-switch-sets-a-new-tap-down.md) | None. News that overflows the agent's socket is lost, as if the agent were away |
@@ -33,3 +34,12 @@ With broadcast, a pair's range may also claim another's virtual IP, or an unboun
 | The packet model | No verdict changes without floods. With them it excuses the very bytes that an open neighbour has sent, which is sound. It also excuses any ARP or solicitation from a MAC of the network, so it cannot notice a false claim |
 
 No seed of the model with floods had played to its end by then. [One has since](floods.md#the-packet-model), and seed 3 has played past its stray solicitation.
+
+### The runs
+
+| At | Run | Result |
+| --- | --- | --- |
+| floods, just before they landed | The tracer, with an open port's DHCP request and a filtered port's answer | The answer arrived, which showed the bug above |
+| the same | `testing/record --seed 14400 --control --seconds 25 --writers 6`, in a trial that also opened ports | **Failed** only the 10 s: 2 of 37 probes took 11.6 s. Other work filled its six cores at a higher priority, and it saved only 152 changes. It was not repeated |
+
+The reading judges no packet on a real switch, and no time.

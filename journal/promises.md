@@ -519,6 +519,6 @@ The pages `api`, `resources` and `monitoring` leave fields and single routes to 
 | E1 | With `broadcast`, a broadcast or multicast reaches the network's ports on every switch, if the sender's egress rules and each receiver's ingress rules allow it. | Level 9; no provider network. An answer is a new connection. A later fragment passes only by a rule with no port. | ethernet |
 | E2 | An open port may send from any IP and any unicast MAC that is not reserved, and gets all floods and the frames for unknown MACs. | It needs `filtered: false` and no pairs. It can pose as any port or router of its network. | ethernet, resources |
 | E3 | An address that no port has goes to the guest that announces it, with no controller. A port with anti-spoofing may announce only such an address, within its pairs. | A reserved, unbound or disabled port does not hold its address so. Routers need the agent, find only the holder's own subnet, and follow a missed announcement within about 7 s. | ethernet |
-| E4 | Only an open port may advertise a router or serve DHCP. | Router solicitations and DHCPv6 reach no guest. Known: another port can answer an open port, or another subnet. | ethernet, known-issues |
+| E4 | Only an open port may advertise a router or serve DHCP. | Router solicitations and DHCPv6 reach no guest. With broadcast, no other port sends to UDP port 68. | ethernet |
 | E5 | A tenant with floods may be on 320 switches, with 256 such ports on one, and a port may cause 50,000 copies a second. | The last needs the agent. A switch routes to 1,024 announced addresses of a network. Fragmented floods reach fewer. | ethernet, resources |
 | E6 | Neutron's Geneve networks have broadcast, and their ports may turn port security off. A project past E5's limits loses broadcast, and no port. | The further port is refused if another needs floods. | ethernet, openstack |
