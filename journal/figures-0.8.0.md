@@ -27,6 +27,24 @@ They follow [the usual method](../docs/performance.md#method). Each section ran 
 
 No change got a 429.
 
+## Outages
+
+`./tern bench --scenario backlog --hold 1s --duration 20s --warm-up 5s`, then `--scenario pair --targets logical-shard-0,chassis-shard-0 --hold 12s --duration 20s`, with seeds 8601 to 8603. The first turn of each build met a crowded host.
+
+| | 0.7.0 | `415e990b` | Of the medians | Of the two quiet pairs |
+| --- | --- | --- | --- | --- |
+| `backlog`: waited | **860**, 1, 0 | **546**, 1, 0 | | |
+| The first install, s | 15.34, 7.64, 7.16 | 9.29, 6.73, 5.66 | 0.88 | 0.88, 0.79 |
+| The last of the backlog, s | 33.03, 12.00, 10.92 | 16.97, 8.45, 8.15 | 0.70 | 0.70, 0.75 |
+| The slowest from its first sending, s | | 15.0, 9.6, 9.2 | | |
+| 429s | 314,775, 32,797, 31,062 | 24,253, 0, 0 | | |
+| The slowest 429, s | 4.5, 4.2, 4.3 | 5.0 | | |
+| Changes that the checker found late | **22,538, 144, 53** | **2,269**, 0, 0 | | |
+| `pair`: waited | **895**, 1, 1 | **270**, 1, 1 | | |
+| The slowest change, s | 7.92, 3.59, 3.91 | 2.23, 2.22, 2.14 | 0.57 | 0.62, 0.55 |
+
+**The checker failed** all three backlogs of 0.7.0, and the first of 0.8.0. The other two kept the bound with under a second to spare. No `pair` had a 429.
+
 ## The first version, and other loads
 
 `./tern bench --duration 15s`, with seeds 8101 to 8103.

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Nothing is confirmed on a table [until it has been read](unread-table-confirms.md), and that tenant's change waits for all 15 million rules. The reads fill the cores.
 
-**Partial fix.** A table whose version fits is [only summed](../sums.md), with no memory and at twice the speed. A tenant of 100,000 ports on 1,000 simulated switches then [just keeps the 10 s](../sums.md#the-giant), on 32 cores.
+**Partial fix.** A table whose version fits is [only summed](../sums.md), with no memory and at twice the speed. A tenant of 100,000 ports on 1,000 simulated switches then [just kept the 10 s](../sums.md#the-giant) once, on 32 cores, and [missed it in three later runs](../figures-0.8.0.md#all-chassis-controllers-restart-beside-the-giant).
 It stays open for tables that must be compared, because the senders' history no longer reaches their group. Real switches' giant tables were not timed.
 
 The limits on the rate [were lifted](giant-tables-stay-unchecked.md), and no order of reads helps a change that waits for all. Any rule may have been edited while nobody watched, and OpenFlow gives no hash of a table.
