@@ -53,7 +53,7 @@ public final class RuleEstimate {
   private static final int LOCAL_PER_SEGMENT6 = 14;
   private static final int LOCAL_PER_SEGMENT_PAIR = 5;
   private static final int LOCAL_PER_SEGMENT_ROUTER = 20;
-  private static final int SHARED_PER_SEGMENT = 5;
+  private static final int SHARED_PER_SEGMENT = 7;
   private static final int SHARED_PER_OPEN_PORT = 10;
   private static final int SHARED_PER_BROADCAST = 2;
   private static final int SHARED_PER_ANNOUNCER = 4;
