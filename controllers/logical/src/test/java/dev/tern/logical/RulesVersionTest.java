@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("18209904562f728c", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("cfc3beb4b9a8caba"),
+    CONNECTIONS("485d5b647a257ae2"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("f9c4aeed2705d7d1");

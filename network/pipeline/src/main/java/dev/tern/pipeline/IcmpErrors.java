@@ -19,6 +19,7 @@ import dev.tern.pipeline.core.Aliases;
 import dev.tern.pipeline.core.Asking;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.Twins;
@@ -50,6 +51,10 @@ final class IcmpErrors {
   private static final Slice NOTED_REMOTE = inNote(0, 32);
   private static final Slice NOTED_SERVICE = inNote(32, 16);
   private static final Slice NOTED_PROTOCOL = inNote(48, 8);
+
+  /** In the label of a contested connection. */
+  private static final Slice OWN_PORT =
+      MatchField.CT_LABEL.slice(MatchField.ETH_SRC.bits(), Short.SIZE);
 
   private static final List<Slice> QUOTE =
       List.of(Quote.REMOTE_HIGH, Quote.REMOTE_LOW, Quote.OWN_SERVICE, Quote.REMOTE_SERVICE);
@@ -138,8 +143,10 @@ final class IcmpErrors {
     return List.of(
         opening(Packets.TCP, MatchField.TCP_DST),
         opening(Packets.UDP, MatchField.UDP_DST),
-        noting(0),
-        noting(1),
+        noting(0, Match.ANY, 0),
+        noting(0, Match.ANY, 1),
+        notingContested(0),
+        notingContested(1),
         Table.QUOTED.rule(UNREADABLE, ADDRESS.copyFrom(NOTED_REMOTE), Table.QUOTED_END.call()),
         Table.QUOTED_END.rule(UNREADABLE.and(INBOUND.is(0)), ADDRESS.copyFrom(MatchField.IP_DST)),
         Table.QUOTED_END.rule(
@@ -163,8 +170,7 @@ final class IcmpErrors {
    * has room for the port's own.
    */
   private static List<Rule> contested() {
-    int offset = MatchField.ETH_SRC.bits();
-    Slice own = Register.IDENTITY.bits(offset, Short.SIZE);
+    Slice own = Register.IDENTITY.bits(OWN_PORT.offset(), Short.SIZE);
     Match storing =
         Tracking.VALID.and(Register.STORE.is(1)).and(Register.IDENTITY.is(Guesses.CONTESTED));
     return List.of(
@@ -182,7 +188,7 @@ final class IcmpErrors {
                 .and(Register.FILTERED.is(1))
                 .with(Fragment.NOT_LATER),
             PROTOCOL.copyFrom(NOTED_PROTOCOL),
-            SERVICE_PORT.copyFrom(MatchField.CT_LABEL.slice(offset, Short.SIZE)),
+            SERVICE_PORT.copyFrom(OWN_PORT),
             Table.GROUPS.call()));
   }
 
@@ -211,12 +217,27 @@ final class IcmpErrors {
             Action.move(PROTOCOL.slice(), NOTED_PROTOCOL)));
   }
 
+  /**
+   * A contest that {@link FirstFragments} began lacks the own port, since the user-space tracker
+   * acts for the last fragment, which has none.
+   */
+  private static Rule notingContested(int reversed) {
+    return noting(
+        1,
+        Guesses.IS_CONTESTED.and(Register.FIRST_INBOUND.is(1)),
+        reversed,
+        Action.move(MatchField.CT_TP_DST.all(), OWN_PORT));
+  }
+
   /** The user-space tracker would hold back a fragment's copy. An unfiltered port loads no port. */
-  private static Rule noting(int reversed) {
+  private static Rule noting(int priority, Match entry, int reversed, Action... besides) {
+    List<Action> writes = Steps.of(List.of(besides), Action.move(LEFT.lowBits(NOTE.bits()), NOTE));
     return Table.NOTE.rule(
+        priority,
         Tracking.VALID
             .withCtState(CtState.REPLY, CtState.RELATED)
             .with(Fragment.NO)
+            .and(entry)
             .and(Register.FILTERED.is(1))
             .and(NOTED.is(0))
             .and(Register.REVERSED.is(reversed)),
@@ -228,9 +249,7 @@ final class IcmpErrors {
                 Action.move(SERVICE_PORT.slice(), draft(NOTED_SERVICE)),
                 Action.move(PROTOCOL.slice(), draft(NOTED_PROTOCOL)),
                 Action.commit(
-                    Register.ZONE.slice(),
-                    Action.Ct.NO_TABLE,
-                    Action.move(LEFT.lowBits(NOTE.bits()), NOTE)))));
+                    Register.ZONE.slice(), Action.Ct.NO_TABLE, writes.toArray(Action[]::new)))));
   }
 
   private static Slice inNote(int offset, int bits) {

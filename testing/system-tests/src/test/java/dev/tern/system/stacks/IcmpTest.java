@@ -115,6 +115,47 @@ class IcmpTest extends AtAGateway {
     Site.await("errors still pass", bothAreTold);
   }
 
+  @Test
+  void errorsReachAServerWhoseConnectionWasPickedUpUntilItsRuleGoes() {
+    PickedUp call = pickedUp(1);
+    assertThat(call.serverIsTold()).isTrue();
+    call.server().port().allow(in("tcp", 0), ALL_OUT);
+    assertThat(call.serverIsTold()).isFalse();
+  }
+
+  @Test
+  void errorsReachAServerWhoseConnectionWasPickedUpFromFragments() {
+    PickedUp call = pickedUp(3);
+    assertThat(call.serverIsTold()).isTrue();
+  }
+
+  @Test
+  void noRuleForAnotherPortLetsInTheErrorsOfSuchAConnection() {
+    PickedUp call = pickedUp(3);
+    call.server().port().allow(in("tcp", 0), ALL_OUT);
+    assertThat(call.serverIsTold()).isFalse();
+  }
+
+  private record PickedUp(Vm client, Vm server) {
+    boolean serverIsTold() {
+      var _ = server.overheard();
+      client.inject(packet(Kind.ACK, server.port().end(53), client.port().end(4_000)).refusal());
+      return server.overheard().stream().anyMatch(frame -> Frames.hasProtocol(frame, 1));
+    }
+  }
+
+  /** Both switches forget TCP that the groups allow both ways, and its client sends first. */
+  private static PickedUp pickedUp(int fragments) {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    Vm server = silent("server", "10.0.1.3", "hv-2", in("tcp", 53), ALL_OUT);
+    Talk talk = Talk.between(6, client, 4_000, server);
+    talk.isOpen();
+    forget("hv-0", "hv-2");
+    assertThat(talk.asks().arrives(fragments)).isTrue();
+    assertThat(talk.answers().arrives(1)).isTrue();
+    return new PickedUp(client, server);
+  }
+
   @ParameterizedTest(name = "from the client: {0}")
   @ValueSource(booleans = {false, true})
   void errorsOfAContestedFlowEndWithItsServersRule(boolean fromClient) {
