@@ -10,7 +10,6 @@ import io.netty.util.NetUtil;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,6 +60,9 @@ public final class Ledger {
     }
   }
 
+  /** A port, and what its switch believed when it sent a frame. */
+  public record Sender(Intent.Machine port, Intent view) {}
+
   /** How many packets had each verdict. */
   final Map<String, Integer> verdicts = new TreeMap<>();
 
@@ -69,6 +71,7 @@ public final class Ledger {
   private final Map<Integer, Entry> numbered = new HashMap<>();
   private final List<Arrival> unnumbered = new ArrayList<>();
   private final Set<List<Object>> segments = new HashSet<>();
+  private final Map<ByteBuffer, List<Sender>> senders = new HashMap<>();
   private List<Entry> latest = List.of();
   private int serials;
 
@@ -174,6 +177,7 @@ public final class Ledger {
       verdicts.merge(entry.verdict(), 1, Integer::sum);
       if (entry.serial == 0) {
         unnumbered.addAll(entry.arrivals);
+        entry.frames.forEach(this::noteSender);
       } else {
         numbered.put(entry.serial, entry);
       }
@@ -191,12 +195,21 @@ public final class Ledger {
     unnumbered.removeIf(Arrival::came);
   }
 
-  /** Where just these bytes went in, among the frames that were sent last. */
-  public Stream<Plug> sendersOf(byte[] bytes) {
-    return latest.stream()
-        .flatMap(entry -> entry.frames.stream())
-        .filter(frame -> Arrays.equals(frame.bytes(), bytes))
-        .map(Frame::plug);
+  private void noteSender(Frame frame) {
+    Intent view = world.view(frame.plug().switchName());
+    world
+        .plugging()
+        .owner(frame.plug(), view)
+        .ifPresent(
+            port ->
+                senders
+                    .computeIfAbsent(ByteBuffer.wrap(frame.bytes()), _ -> new ArrayList<>())
+                    .add(new Sender(port, view)));
+  }
+
+  /** Who has sent just these bytes, if they carry no serial. */
+  public List<Sender> sendersOf(byte[] bytes) {
+    return senders.getOrDefault(ByteBuffer.wrap(bytes), List.of());
   }
 
   private static Optional<Entry> lost(List<Entry> entries) {

@@ -63,7 +63,9 @@ public final class Traces {
                   List.of(Groups.letOut(way, false, service) ? "delivered" : "dropped")));
       return;
     }
-    demand(world, trace, possible(ways, service));
+    List<Way> traced =
+        ways.isEmpty() ? Way.guessed(world, guest, packet, Optional.empty(), Way.Stage.SENT) : ways;
+    demand(world, trace, possible(traced, service));
     if (trace.hasNonNull("reply")
         && ways.stream().anyMatch(way -> way.promised && told(way).equals(told(trace)))) {
       Way way = ways.stream().filter(each -> each.promised).findAny().orElseThrow();

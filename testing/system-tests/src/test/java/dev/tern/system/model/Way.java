@@ -101,6 +101,9 @@ public final class Way {
   /** Whether it is from a member's target port, so that it could be such an answer. */
   public boolean fromATarget;
 
+  /** Whether it is a trace's, which takes some port to have an address that none has announced. */
+  public boolean guessing;
+
   /** In pairs. The two of a pair vouch for each other. */
   public final List<Station> stations = new ArrayList<>();
 
@@ -134,12 +137,25 @@ public final class Way {
   static List<Way> of(
       World world, Party party, Packet packet, Optional<String> asker, Stage first) {
     return party.plugs(world).stream()
-        .flatMap(plug -> from(world, plug, packet, asker, first).stream())
+        .flatMap(plug -> from(world, plug, packet, asker, first, /* guessing= */ false).stream())
+        .toList();
+  }
+
+  /** Those that a trace takes it to have. */
+  static List<Way> guessed(
+      World world, Party party, Packet packet, Optional<String> asker, Stage first) {
+    return party.plugs(world).stream()
+        .flatMap(plug -> from(world, plug, packet, asker, first, /* guessing= */ true).stream())
         .toList();
   }
 
   private static List<Way> from(
-      World world, Plug plug, Packet packet, Optional<String> asker, Stage first) {
+      World world,
+      Plug plug,
+      Packet packet,
+      Optional<String> asker,
+      Stage first,
+      boolean guessing) {
     if (packet.family().unrouted().stream()
             .anyMatch(
                 range ->
@@ -160,6 +176,7 @@ public final class Way {
       return List.of();
     }
     var way = new Way(world, sender, plug, packet, asker);
+    way.guessing = guessing;
     way.enter(sender.get().tenant());
     way.network = way.seenOn = way.cameFrom = sender.get().network();
     way.stations.add(Station.of(sender.get(), way.at));
@@ -206,6 +223,7 @@ public final class Way {
     copy.sentAs = sentAs;
     copy.receivedAs = receivedAs;
     copy.bare = bare;
+    copy.guessing = guessing;
     copy.fromATarget = fromATarget;
     copy.reader = reader;
     copy.stations.addAll(stations);

@@ -14,16 +14,19 @@ import dev.tern.system.model.Groups;
 import dev.tern.system.model.Intent;
 import dev.tern.system.model.Intent.Machine;
 import dev.tern.system.model.Ledger.Entry;
+import dev.tern.system.model.Ledger.Sender;
 import dev.tern.system.model.Packet;
 import dev.tern.system.model.Packet.End;
 import dev.tern.system.model.Party;
 import dev.tern.system.model.Range;
 import dev.tern.system.model.Service;
+import dev.tern.system.model.Way;
 import dev.tern.system.model.World;
 import dev.tern.system.packets.Datagram;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -94,15 +97,33 @@ final class Floods implements Feature {
 
   /** Whether a trace takes another port to answer for an address that none has. */
   static boolean mayAnswer(World world, Machine asker, String address) {
-    return world
-        .intent()
-        .live(asker.tenant(), asker.network())
-        .filter(port -> !port.equals(asker) && listens(world.intent(), port))
-        .anyMatch(
+    return mayUse(
+            world.intent(), world.feature(Ipv4.class), asker.tenant(), asker.network(), address)
+        .anyMatch(port -> !port.equals(asker));
+  }
+
+  private static Stream<Machine> mayUse(
+      Intent view, Family family, String tenant, String network, String address) {
+    return view.live(tenant, network)
+        .filter(port -> listens(view, port))
+        .filter(
             port ->
                 port.open()
-                    || port.pairs().stream()
-                        .anyMatch(pair -> !pair.contains(":") && Range.within(address, pair)));
+                    || port.pairs(family).stream().anyMatch(pair -> Range.within(address, pair)));
+  }
+
+  /** No guest answers a router here. A trace takes the first that may, by name, to do so. */
+  @Override
+  public Optional<List<Way>> lead(Way way) {
+    if (!way.guessing
+        || way.stage != Way.Stage.RESOLVING
+        || Switched.owner(way, way.nextHop).isPresent()) {
+      return Optional.empty();
+    }
+    return mayUse(way.view(), way.family(), way.tenant, way.network, way.nextHop)
+        .filter(port -> Range.within(way.nextHop, way.field(port.subnet(), "cidr")))
+        .min(Comparator.comparing(Machine::name))
+        .map(way::deliver);
   }
 
   @Override
@@ -276,8 +297,8 @@ final class Floods implements Feature {
 
   /**
    * The other features know nothing of floods. Their ARP and solicitations may reach a listener or
-   * their addressee on the same network, and their frames for a MAC that has gone an open port of
-   * the same tenant.
+   * their addressee on the same network, unless they claim what their sender may not. Their frames
+   * for a MAC that has gone may reach an open port of the same tenant.
    */
   @Override
   public Optional<List<Frame>> overhear(World world, Frame frame) {
@@ -305,26 +326,36 @@ final class Floods implements Feature {
                     == Solicitations.SOLICITATION;
     boolean excused =
         asks
-            ? from.equals(World.GATEWAY_MAC)
-                || isFromAnOpenNeighbour(world, port, bytes)
-                || anywhere(world, port)
-                    .anyMatch(
-                        each -> each.mac().equals(from) && each.network().equals(port.network()))
+            ? from.equals(World.GATEWAY_MAC) || isFromANeighbour(world, port, bytes, arp)
             : !arp && port.open() && isForAnother(port, to) && isTheTenants(world, port, from);
     return excused ? Optional.of(List.of()) : Optional.empty();
   }
 
-  /** Such a port may ask from any MAC. */
-  private static boolean isFromAnOpenNeighbour(World world, Machine port, byte[] frame) {
-    return world
-        .ledger()
-        .sendersOf(frame)
-        .flatMap(plug -> world.plugging().owner(plug, world.view(plug.switchName())).stream())
-        .anyMatch(
-            sender ->
-                sender.open()
-                    && sender.tenant().equals(port.tenant())
-                    && sender.network().equals(port.network()));
+  private static boolean isFromANeighbour(World world, Machine port, byte[] frame, boolean arp) {
+    Family family = arp ? world.feature(Ipv4.class) : world.feature(Ipv6.class);
+    End claim =
+        arp
+            ? new End(Datagram.parse(frame).from().mac(), Datagram.parse(frame).from().ip())
+            : Ipv6.sender(frame);
+    return world.ledger().sendersOf(frame).stream()
+        .filter(sender -> sender.port().tenant().equals(port.tenant()))
+        .filter(sender -> sender.port().network().equals(port.network()))
+        .anyMatch(sender -> mayClaim(sender, family, claim));
+  }
+
+  /** An open port may pose as anybody. A pair speaks only for an address that no port has. */
+  private static boolean mayClaim(Sender sender, Family family, End claim) {
+    Machine port = sender.port();
+    boolean free =
+        port.pairs(family).stream().anyMatch(pair -> Range.within(claim.address(), pair))
+            && sender
+                .view()
+                .owner(family, port.tenant(), port.network(), claim.address())
+                .isEmpty();
+    return port.enabled()
+        && (port.open()
+            || (claim.mac().equals(port.mac())
+                && (claim.address().equals(port.address(family)) || free)));
   }
 
   private static boolean isForAnother(Machine open, String mac) {
