@@ -13,7 +13,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * As {@link PacketModelTest}, with networks that have broadcast, and ports with no anti-spoofing.
- * It takes as long again, so it runs only if {@code -Dtern.seed} is given.
+ * It is the only test in which floods meet every upheaval, and it has found a fragment that reached
+ * another tenant. It takes as long again, so it runs only if {@code -Dtern.seed} is given. Give one
+ * after a change to the rules of floods, of admission or of delivery, and before a release. See
+ * "The packet model" in journal/floods.md.
  */
 @EnabledIfSystemProperty(named = "tern.seed", matches = ".+")
 @RealStacks
