@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -360,6 +361,18 @@ class OpenersTest extends AtAGateway {
   @KnownBug("call-through-a-migrating-appliance-is-contested")
   @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void aCallThroughAMigratingApplianceNeedsNoRuleForItsReverse() {
+    callThroughAMigratingAppliance();
+  }
+
+  /** There the source hands its entries over, and they may come in time. */
+  @Test
+  @KnownBug(value = "call-through-a-migrating-appliance-is-contested", sometimes = true)
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void norDoesACallThroughAMigratingApplianceOnTheKernel() {
+    callThroughAMigratingAppliance();
+  }
+
+  private void callThroughAMigratingAppliance() {
     Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
     Vm box = silent("box", "10.0.1.9", "hv-1", ALL_IN, ALL_OUT);
     box.port().patch("'allowed_address_pairs':[{'ip':'172.16.0.0/12'}]");
