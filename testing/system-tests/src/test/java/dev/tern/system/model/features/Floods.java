@@ -112,16 +112,34 @@ final class Floods implements Feature {
                     || port.pairs(family).stream().anyMatch(pair -> Range.within(address, pair)));
   }
 
-  /** No guest answers a router here. A trace takes the first that may, by name, to do so. */
+  /**
+   * No guest answers an agent here. A trace takes the first that may, by name, to do so. The agent
+   * asks for a router's next hop, and for the address in the former MAC of a shared one.
+   */
   @Override
   public Optional<List<Way>> lead(Way way) {
-    if (!way.guessing
-        || way.stage != Way.Stage.RESOLVING
-        || Switched.owner(way, way.nextHop).isPresent()) {
+    String target = way.packet.to().address();
+    boolean formerlyShared =
+        way.guessing
+            && way.stage == Way.Stage.SENT
+            && way.family() instanceof Ipv4
+            && way.packet.to().mac().equals(way.family().mac(World.SHARED_MACS, target));
+    if (formerlyShared) {
+      return guess(way, target);
+    }
+    return way.guessing && way.stage == Way.Stage.RESOLVING
+        ? guess(way, way.nextHop)
+        : Optional.empty();
+  }
+
+  private static Optional<List<Way>> guess(Way way, String address) {
+    if (Switched.owner(way, address).isPresent()
+        || !SharedAddress.holders(way.view(), way.family(), way.tenant, way.network, address)
+            .isEmpty()) {
       return Optional.empty();
     }
-    return mayUse(way.view(), way.family(), way.tenant, way.network, way.nextHop)
-        .filter(port -> Range.within(way.nextHop, way.field(port.subnet(), "cidr")))
+    return mayUse(way.view(), way.family(), way.tenant, way.network, address)
+        .filter(port -> Range.within(address, way.field(port.subnet(), "cidr")))
         .min(Comparator.comparing(Machine::name))
         .map(way::deliver);
   }
