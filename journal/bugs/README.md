@@ -16,7 +16,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [emptied-cache-loses-a-ping-in-a-flood](emptied-cache-loses-a-ping-in-a-flood.md): On the kernel datapath, a flood can cost another tenant a packet if the cache is emptied by hand
-- [errors-miss-a-connection-picked-up-from-fragments](errors-miss-a-connection-picked-up-from-fragments.md): ICMP errors for a server are judged as for port 0, if its switch picked the connection up from fragments
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [fault-beyond-an-uplink-causes-no-failover](fault-beyond-an-uplink-causes-no-failover.md): A gateway is not replaced for a fault beyond its uplink's live link
 - [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if its handshake ended in fragments
@@ -197,6 +196,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [emptied-switch-counts-as-installed-once-silent](emptied-switch-counts-as-installed-once-silent.md): A switch that was known to be empty counted as installed again once it fell silent
 - [empty-event-says-all-installed](empty-event-says-all-installed.md): A tenant's event said that everything was installed, while its own change was not
 - [ends-of-a-replacement-can-miss-each-other](ends-of-a-replacement-can-miss-each-other.md): A loss of power in a replacement still stopped the cluster if neither end's disk named the other
+- [errors-miss-a-connection-picked-up-from-fragments](errors-miss-a-connection-picked-up-from-fragments.md): ICMP errors for a server were judged as for port 0, if its switch picked the connection up from fragments
 - [errors-miss-servers-with-narrow-rules](errors-miss-servers-with-narrow-rules.md): ICMP errors did not reach a server whose ingress rule named a protocol or a port
 - [evidence-of-old-disks-is-forgotten](evidence-of-old-disks-is-forgotten.md): A restart of the input controllers erased the evidence that their disks were old
 - [expired-lower-layers-count-as-installing](expired-lower-layers-count-as-installing.md): With expired certificates in the lower layers, the status said `installing: true`

@@ -41,6 +41,8 @@ final class KnownFaults {
           packet -> packet.verdicts.pickedUpByAnAppliance() && lacksItsReverse(packet),
           "unproven-echo-reply-contests-a-ping",
           packet -> packet.verdicts.echoedUnproven() && lacksItsReverse(packet),
+          "measured-fragments-teach-no-unfiltered-server",
+          KnownFaults::onlyItsClientTrackedTheFragments,
           "filtering-stalls-tcp-that-had-fragments",
           packet -> Rack.KERNEL && packet.memory.filtersAstray());
 
@@ -59,6 +61,19 @@ final class KnownFaults {
 
   private static boolean lacksItsReverse(Case packet) {
     return !Groups.allow(packet.way, !packet.reply, packet.dialogue.service(true));
+  }
+
+  private static boolean onlyItsClientTrackedTheFragments(Case packet) {
+    Way back = packet.way;
+    return packet.reply
+        && packet.dialogue.sequenced()
+        && !back.translated()
+        && back.stations.getFirst().kind() == Station.Kind.UNFILTERED
+        && back.at.equals(back.entry.switchName())
+        && back.view().mtu(back.tenant, back.cameFrom) < back.view().mtu(back.tenant, back.network)
+        && !packet.memory.serverHolds()
+        && !packet.memory.sure(0)
+        && lacksItsReverse(packet);
   }
 
   private static boolean onlyALateGatewayKnows(Case packet) {

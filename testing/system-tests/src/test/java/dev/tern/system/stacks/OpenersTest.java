@@ -423,6 +423,25 @@ class OpenersTest extends AtAGateway {
     KnownBugs.demand(() -> assertThat(talk.asks().segmentPasses(Frames.SYN, 0, 0)).isTrue());
   }
 
+  @Test
+  @KnownBug("measured-fragments-teach-no-unfiltered-server")
+  void anUnfilteredServerOnANarrowerNetworkAnswersFragmentsThatItsSwitchHasPickedUp() {
+    site.install("{'op':'patch','kind':'network','tenant':'red','name':'b','mtu':1300}");
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm server = silent("server", "10.0.2.3", "hv-0");
+    server.port().patch("'filtered':false");
+    var talk =
+        new Talk(
+            RawFlow.routed(TCP, client, 45000, server, "10.0.2.3", 80),
+            RawFlow.routed(TCP, server, 80, client, "10.0.1.2", 45000));
+    talk.isOpen();
+    forget("hv-0");
+    assertThat(talk.asks().arrives(3)).isTrue();
+    boolean answered = talk.answers().passes();
+    talk.isOpen();
+    KnownBugs.demand(() -> assertThat(answered).isTrue());
+  }
+
   private static Talk opened(Vm client, Vm server, String address) {
     End near = client.port().end(45000);
     var far = new End(server.port().mac(), address, 80);
