@@ -49,6 +49,7 @@ def main():
     parser.add_argument("--full-disks", action="store_true", help="disks fill up beside the faults; needs root")
     parser.add_argument("--old-disks", action="store_true", help="among the faults, most disks go back in time")
     parser.add_argument("--first-use", action="store_true", help="switches keep gaining and losing IPv6's base rules")
+    parser.add_argument("--floods", action="store_true", help="networks gain and lose broadcast, and ports anti-spoofing")
     parser.add_argument("--heirs", nargs="+", choices=WAYS, help="an address passes between tenants, held in these ways")
     parser.add_argument("--keep", type=Path)
     options, rest = parser.parse_known_args()

@@ -36,7 +36,7 @@ KEPT = dict(
     + ["instance_id", "project_id", "limits"],
 )
 SHOWN_IF_SET = "labels quota limits description locked dns_servers host_routes metadata allowed_address_pairs".split()
-SHOWN_IF_SET += ["draining_members"]
+SHOWN_IF_SET += ["draining_members", "broadcast"]
 REFS = dict(
     subnet=dict(network="network", router="router"),
     router=dict(external_network="external_network"),
@@ -321,6 +321,8 @@ def apply(state, ops, revision, deleted, by_tenant, shown=lambda key: {}):
             ):
                 it[field] = ANY
         if kind == "port":
+            if it.get("anti_spoofing"):
+                del it["anti_spoofing"]
             if "cidr6" in (get(("subnet", key[1], it["subnet"])) or {}):
                 it.setdefault("ip6", ANY)
             may = (
@@ -377,6 +379,8 @@ def violations(state, before, reached):
                     yield "outside", key
                 if "migrating_to" in it and it.get("switch") in (None, it["migrating_to"]):
                     yield "migration", key
+                if "anti_spoofing" in it and (it["filtered"] or "allowed_address_pairs" in it):
+                    yield "open", key
             elif key[0] == "subnet":
                 claims = [("ip", key[2], it["gateway_ip"])]
                 if not is_host(it["gateway_ip"], it["cidr"]):

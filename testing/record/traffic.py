@@ -91,6 +91,10 @@ class Traffic(Client):
             ),
             tenant=dict(),
         )[kind]
+        if self.o.floods and kind == "network":
+            makers.update(broadcast=lambda: r() < 0.6)
+        elif self.o.floods and kind == "port":
+            makers.update(anti_spoofing=lambda: r() < 0.6)
         required = dict(subnet=["network", "cidr"], port=["subnet"], floating_ip=["external_network"]).get(kind, [])
         required += ["port", "members", "listeners"] * (kind == "load_balancer")
         makers.update(
@@ -159,6 +163,8 @@ class Traffic(Client):
                 op["description"] = "back"
         elif verb != "delete":
             op.update(self.fields(rng, kind, tenant, name, verb == "put", role))
+            if op.get("anti_spoofing") is False and rng.random() < 0.8:
+                op.update(filtered=False, allowed_address_pairs=[])
         if role == "tenant" and verb != "delete" and was and was.get("limits") and rng.random() < 0.2:
             op["limits"] = None
         if rng.random() < 0.12:
@@ -172,7 +178,7 @@ class Traffic(Client):
             [dict(op="delete", kind="tenant", name=tenant, cascade=True)] * anew
             + [
                 dict(op="put", kind="tenant", name=tenant),
-                dict(t, kind="network", name="n0"),
+                dict(t, kind="network", name="n0", **(dict(broadcast=rng.random() < 0.7) if self.o.floods else {})),
                 dict(t, kind="security_group", name="sg0"),
                 dict(t, kind="router", name="r0", external_network="x0"),
                 dict(t, kind="subnet", name="s0", network="n0", router="r0", cidr="10.0.0.0/24"),
