@@ -26,7 +26,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 class RulesVersionTest {
   /** The digest of the whole output, in its order. A release adds that of its version. */
   private static final Map<Integer, String> RELEASED =
-      Map.of(5, "f5b37d36c9ae3767", 6, "7350da1ba3deadcf", 7, "4ed12bcb77305e73", 8, "x");
+      Map.of(
+          5,
+          "f5b37d36c9ae3767",
+          6,
+          "7350da1ba3deadcf",
+          7,
+          "4ed12bcb77305e73",
+          8,
+          "170c5c10f690a029");
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
