@@ -43,3 +43,96 @@ No seed of the model with floods had played to its end by then. [One has since](
 | the same | `testing/record --seed 14400 --control --seconds 25 --writers 6`, in a trial that also opened ports | **Failed** only the 10 s: 2 of 37 probes took 11.6 s. Other work filled its six cores at a higher priority, and it saved only 152 changes. It was not repeated |
 
 The reading judges no packet on a real switch, and no time.
+
+## The release, on earlier code
+
+All on six shared cores, at a load average of 65 to 120. `OLD` is a built checkout of 0.7.0.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| The README on a fresh clone, without `./tern test` | `1f0c7838` | passed: build 52 s, demo 27 s, cluster 9 s, first guest 19 s |
+| The README in the unpacked archive | `1f0c7838` | **failed**: it had no `./tern`. Mended in `328e4cdd` |
+| The same, and `tools/release-test` | `f6e97dfc` with that fix | passed, in 69 s and 55 s |
+| `stories.py --start OLD/target/tern upgrade` | `1f0c7838` | passed in 81 s: none of 32,289 datagrams lost, no connection cut |
+| `upgrade_killed` | `1f0c7838`, `f6e97dfc` | passed twice: none of 31,400 and 33,503 lost |
+| `upgrade_balanced` (new) | `f6e97dfc` | passed once. Two runs of edited copies then **failed** while opening connections, before any upgrade. One showed an IPv6 address that the guest could not use yet; the other, a timeout, was not traced. With a wait for those addresses it passed: none of 39,729 lost. It fails as it should if the members are removed for a second |
+| `tools/upgrade-test OLD/tern` | `1f0c7838` | passed in 118 s |
+| `upgrade_losses.py OLD/tern` | `1f0c7838` | passed in 111 s, but two of its three stages promised no loss, and so judged nothing |
+| `testing/manual/run`, all 15 procedures besides the upgrade, without `--kill` | `1f0c7838` | passed in 1,273 s |
+| `testing/manual/run --from` 0.7.0's archive, `begin_upgrade upgrade` | `f6e97dfc` | passed in 370 s |
+| The other stories, `testing/generated-clients/run`, `testing/cloud-guest/run` | | not run |
+
+## OpenStack, on earlier code
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `integrations/neutron/test --on bookworm nova` (Neutron 21) | `e1bf37e4` | lifecycle and VLAN passed; the plugin's tempest **failed** on the tap race; stopped there |
+| `test --on sid tests.nova.test_lifecycle tests.nova.test_providers` (29) | `e1bf37e4` with the tap's fix | passed |
+| `test --on sid tests.nova.test_tempest` (29) | `cddf7de1` | plugin passed; two tests **failed** (Neutron's 403 after a restart; a scenario that cannot notice unfiltered ports) |
+| `test --on bookworm tests.nova.test_tempest` (21) | `cddf7de1` with the tests of `9974ae3a` | passed: 44 scenarios, 14 refused as expected, 3 skipped |
+| `test --on trixie ovn` (26) | the same | passed; gaps up to 7.2 s in, 1.7 s back |
+| `test --on sid`, tempest's own scenarios and the check with nothing filtered (29) | the same | the check passed; **failed**: `test_network_basic_ops` got no ping in 30 s, most likely a slow boot on overloaded cores |
+| Tempest's own three port-security scenarios on Neutron 21 | `1547ed3d` | two passed (test_port_security_disable_security_group test_boot_into_disabled_port_security_network_without_secgroup); the third was stopped unfinished |
+| The plugin's port-security scenario and the lifecycle on `17d7a30d` or later; tempest and the lifecycle on Neutron 26 | | not run |
+
+## Packets, on earlier code
+
+The journal has [the whole suite on the kernel datapath](open-faults.md#the-suite-on-the-kernel-datapath), of which **4 of 492 failed**, [the packet model's seeds](open-faults.md#the-packet-models-runs), of which **12401 fails**, and [those with floods](floods.md#the-packet-model).
+
+## The testers' scripts
+
+Two thirds of the scripts ran at `e1bf37e4`, and the rest at `f6e97dfc`. **Both are older than the final code,** which has since gained broadcast and other changes.
+Four or five ran at once on six cores, each in `tools/sandbox`, and the stress scripts about time two at once. Those that need an older release were given 0.7.0. All were run.
+
+| Check | Result |
+| --- | --- |
+| The testers' 95 scripts for the bugs of 0.6.0 | 92 passed, with the one that boots a virtual machine. One [is open](bugs/options-behind-fragment-header-are-lost.md) and **fails**, and two cannot judge |
+| Their 142 for the bugs of 0.4.0 | 129 passed. Two **fail** by design, and eleven cannot judge |
+| Their 8 for the bugs of 0.7.0 | All passed. The page's faults in `status-page.md` have no script, and were not checked |
+| The 6 of the OpenStack study, with real Nova, at `e1bf37e4` | They give no verdict, but print what they got. One printed all that it expects. The others are [below](#the-openstack-study) |
+| The 12 worst of those about packets, again at `24509f47` | All passed |
+
+Four of those that passed needed a second run:
+
+| Script | First run | Second run |
+| --- | --- | --- |
+| `slow_disks_delay_the_election` | No verdict on starved cores: a change took 31.1 s before any crash. **That is [a bug](bugs/slow-disks-and-a-pause-cost-many-elections.md), which 0.7.0 has too.** It is mended | passed, with 5.6 to 6.5 s. A copy that keeps its logs passed three times, two of them on one starved core. On that core 0.7.0 gave no verdict in 200 s |
+| `slow_link_never_catches_up` | **failed** on starved cores, as in 0.7.0. Its clocks run four times as fast, and the snapshot was loaded too late | passed beside one other script, in 402 s of the 540 that it allows |
+| `status_misses_expiring_certificates` | `faketime` was missing | passed |
+| `isolated_ports_are_not_isolated` | It needs Neutron 29 | an unchanged copy passed under `tools/debian-root sid` |
+
+### Scripts that no longer judge
+
+A copy has only its set-up changed. Each test that is named was read, but not run here.
+
+| Script | Why | A copy | The project's test |
+| --- | --- | --- | --- |
+| `recovery_drops_running_nodes` | Lost disks now need `trust-disk` | passed | `PlacerTest.anOldDisksMapTakesInTheFilesNodesThatRun` |
+| `check_fails_after_forced_recovery` | The same | passed | `LocalProceduresTest.aLoadAndTheCheckGoOnAfterTwoRecoveriesThatLostNothing` |
+| `clock_behind_repeats_history` | The same | passed | `HistoryOpeningTest.withAnyClockItClearsWhatMayBeLostAndWhatWasSeen` |
+| `recovery_in_mid_upgrade_revives_token` | The same | passed, from 0.7.0 | `HistoryOpeningTest.atEveryLevelTokensEndAndNumbersSkip` |
+| `recovery_below_level_4_repeats_numbers` | The same, and a rebooted member now waits for a lower layer. It does not need 0.3.0, as the middle check said | The first gave the logical controller the wrong file, and no verdict. The second passed, but the level before its recovery was not read | The same |
+| `retry_after_upgrade_is_key_reused`, `retry_across_upgrade_is_refused` | They need a live upgrade from 0.3.0, and wait for level 5 | passed from 0.7.0 to level 9, which lacks the first trigger | `SubmitterTest.aRetryAfterTheLevelHasRisenGetsTheFirstAnswer` |
+| `passing_refusal_fails_boot` | The stand-in for Nova has another signature | passed | `test_a_refusal_that_passes_ends_no_boot` |
+| `crashed_client_cannot_reconnect_from_its_port` | A device that returns under an old label now gets nothing, unless it is libvirt's or Nova's | passed, plugging it in again | `SwitchCachesTest.aCrashedClientsSynFromTheSamePortIsJudgedLikeAnyOther` |
+| `reboot_while_agent_restarts_stays_dark`, which **fails** | The same. The port rightly reads as down | none | `AgentMemoryTest.aGuestThatRebootsWhileTheAgentIsAwayWorksAgain` |
+| `old_files_drop_new_members` | Its growth is refused, which is the fix | none | `ReplacementTest.theClusterDoesNotGrowBehindAMembersBack` |
+| `export_rerun_is_refused` | Its export is one part now | none | `ApplyCommandTest.theKeyInTheMessageGoesOnAfterALostAnswerAndAfterARefusal` |
+| `full_tenant_cannot_delete_by_file` | Its answers no longer fill the room | none | `IdempotencyTest.aTenantWithNoRoomLeftCanStillTakePermissionsAway` |
+| `stress/deaf_leader_keeps_dead_gateway`, which **fails** | As in 0.7.0, its last change [waits for the dead gateway](bugs/revocation-skips-left-switch.md). The failover took 1.4 s | none | `DutiesTest.followersReplaceADeadGatewayWhileTheLeaderHearsNoChassisController` |
+| `floating_connection_dies_after_failover_and_migration` | The same wait | none | `GatewayMemoryTest.aConnectionFromOutsideSurvivesAFailoverAndThenAMigration` |
+
+`old_file_brings_old_tier_back` and `limit_removed_by_tc_stays_off` are not in `run all`, and were not run.
+
+### The OpenStack study
+
+Unchanged copies ran under `tools/debian-root bookworm`. **Broadcast and port security off landed later,** so rows 4 to 6 may differ on the final code.
+
+| Script | What it printed | The project's test |
+| --- | --- | --- |
+| 1, the first boot | `ACTIVE`, with the setting that the manual now gives | |
+| 2, a VLAN's id | `DOWN` with no uplink, as expected. No frame was printed, where it expects a tagged one: a plain uplink under the network's id is now left unused | `test_a_vlan_is_served_only_by_an_uplink_that_tags` |
+| 3, the old gateway's MAC | **A gap of 50 s, as before.** It sets the old MAC by hand, and sends none of the announcements that the move from OVN now has | `test_there_and_back`, which allows 10 s |
+| 4, the advice on pairs | **As before,** the announced address, the broadcast and the multicast got nothing. The refusal then said so | |
+| 5, unusable networks | Port security off was refused with its reason. The other two networks were in `ERROR`; the lab has no uplink for the VLAN. Nova still says only that its retries ran out | `test_a_network_is_in_error_while_it_has_only_ipv6` |
+| 6, the 17th node | **16 of 17, as before.** The changelog stated that limit | `test_a_seventeenth_port_with_a_pair_from_outside_its_subnet` |

@@ -491,6 +491,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [prefix-waits-for-its-like](prefix-waits-for-its-like.md): A prefix that nobody had waited for the gateway of another external network
 - [printed-key-is-not-the-key](printed-key-is-not-the-key.md): The key that a command printed applied its change again when it was sent as a header
 - [proposal-at-a-stop-gets-no-outcome](proposal-at-a-stop-gets-no-outcome.md): A command that was proposed just as its member stopped got no outcome
+- [provider-routers-answers-are-not-counted](provider-routers-answers-are-not-counted.md): The limits counted two rules too few for a provider network's router
 - [proxys-answer-called-not-applied](proxys-answer-called-not-applied.md): A command said that nothing was applied, or that all was, on a proxy's word
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
 - [prune-key-reports-unsent-deletes](prune-key-reports-unsent-deletes.md): `apply --prune` under a used key printed deletes that it never sent
