@@ -81,5 +81,6 @@ Every full run of `.ci/run` since this design, on 32 cores.
 | `23fee132`, the same until its timed tests | 26 | 3,977, 1, 63 | `OverloadTest`, which passed when repeated | Most likely, [deferred changes missed their verdicts](bugs/deferred-change-misses-its-verdict.md) |
 | `e1bf37e4` | 25 | passed | none | |
 | `77cd3532`, on 29 cores, with other tests beside it at a low priority | 39 | 4,089, 1, 69 | `IncrementalCompilerTest`, with a fixed seed | [Two new rules were not counted](bugs/provider-routers-answers-are-not-counted.md). The run was long because the audit's job takes every core when there are under 32 |
+| `a23d1c54`, with a small cluster under load beside it for 24 minutes | 29 | 4,094, 0, 71 | none | |
 
 Outside those runs, `UnreadOutputTest` failed once on starved cores, with empty output. By reading, the JDK may drain the pipe when the process exits, before the test has read it. The test now reads a named pipe of its own.

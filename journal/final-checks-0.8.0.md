@@ -44,6 +44,24 @@ No seed of the model with floods had played to its end by then. [One has since](
 
 The reading judges no packet on a real switch, and no time.
 
+## An hour of load
+
+`tools/soak.py --minutes 60 --scale 0.1 --seed 14501` ran at `77cd3532`, so at **a tenth of the size**, with TLS and beside the full test runs. One controller of each layer was paused for 20 s every three minutes.
+The checker passed. All 728,931 changes were saved, with no 429. Installs had a p99 of 101 ms, and the slowest took 1.6 s. Each cell has the least and the most of a layer's three nodes.
+
+| minutes | 1 to 5 | 6 to 10 | 11 to 15 | 16 to 20 | 21 to 25 | 26 to 30 | 31 to 35 | 36 to 40 | 41 to 45 | 46 to 50 | 51 to 55 | 56 to 60 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| input: live heap MB | 43 to 77 | 78 to 112 | 64 to 118 | 81 to 132 | 68 to 148 | 64 to 156 | 76 to 170 | 104 to 182 | 120 to 186 | 65 to 206 | 72 to 209 | 70 to 118 |
+| input: resident MB | 303 to 371 | 352 to 426 | 355 to 441 | 379 to 476 | 375 to 509 | 394 to 516 | 420 to 550 | 431 to 565 | 452 to 589 | 437 to 605 | 437 to 605 | 396 to 473 |
+| input: disk MB | 50 to 58 | 60 to 68 | 69 to 74 | 75 to 81 | 81 to 86 | 87 to 92 | 92 to 97 | 98 to 104 | 102 to 109 | 108 to 116 | 115 to 124 | 121 to 133 |
+| logical: live heap MB | 27 to 78 | 80 to 96 | 91 to 96 | 90 to 95 | 91 to 97 | 91 to 97 | 90 to 97 | 92 to 96 | 87 to 97 | 90 to 97 | 89 to 97 | 92 to 97 |
+| logical: resident MB | 230 to 308 | 286 to 327 | 311 to 349 | 345 to 365 | 344 to 365 | 345 to 366 | 348 to 375 | 347 to 375 | 349 to 382 | 348 to 376 | 348 to 373 | 350 to 369 |
+| chassis: live heap MB | 33 to 37 | 32 to 41 | 32 to 38 | 31 to 40 | 32 to 39 | 31 to 38 | 33 to 37 | 32 to 39 | 31 to 38 | 34 to 38 | 32 to 39 | 32 to 38 |
+| chassis: resident MB | 260 to 274 | 265 to 285 | 266 to 290 | 265 to 288 | 262 to 290 | 259 to 297 | 262 to 285 | 265 to 297 | 266 to 292 | 266 to 300 | 266 to 288 | 267 to 293 |
+
+The lower layers' heaps are level. **The input controllers' are not shown to be:** the highest rose for 55 minutes. The lowest kept falling back to about 70 MB, and all three were under 120 at the end.
+The likely cause is the history of groups, which may take 128 MB, and which a member drops when it loads a snapshot. No heap was examined.
+
 ## The release, on earlier code
 
 All on six shared cores, at a load average of 65 to 120. `OLD` is a built checkout of 0.7.0.
