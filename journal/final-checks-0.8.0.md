@@ -7,7 +7,7 @@ Someone who wrote none of the code brought [the list of promises](promises.md) u
 
 ### What the reading found
 
-It covers `e1bf37e4` to `415e990b`, and no later fix.
+It covers `e1bf37e4` to `415e990b`. The later fixes are [below](#on-the-releases-code).
 
 | Change | Finding |
 | --- | --- |
@@ -43,6 +43,15 @@ No seed of the model with floods had played to its end by then. [One has since](
 | the same | `testing/record --seed 14400 --control --seconds 25 --writers 6`, in a trial that also opened ports | **Failed** only the 10 s: 2 of 37 probes took 11.6 s. Other work filled its six cores at a higher priority, and it saved only 152 changes. It was not repeated |
 
 The reading judges no packet on a real switch, and no time.
+
+### On the release's code
+
+A second checker, who also wrote none of the code, took `a23d1c54` after its full CI had passed. Two changes to the product had followed `415e990b`:
+
+| Change | Finding, by reading only |
+| --- | --- |
+| [The own port of a connection picked up from fragments](bugs/errors-miss-a-connection-picked-up-from-fragments.md) | None. The answer writes the same field of the tracker as an ordinary contest does. Until then the note's protocol is 0, so no rule for TCP lets an error in |
+| `RuleEstimate` counts 7 shared rules for a provider subnet, where it counted 5 | None. That count decides refusals in a replay, but no earlier release has provider subnets |
 
 ## An hour of load
 
