@@ -45,6 +45,44 @@ No change got a 429.
 
 **The checker failed** all three backlogs of 0.7.0, and the first of 0.8.0. The other two kept the bound with under a second to spare. No `pair` had a 429.
 
+## 20,000 a second, and a backlog of 120,000
+
+0.8.0 is `abd05e3d`, with seeds 8801 to 8803. For want of time 0.7.0 ran once in each table, and the third warm run was left out.
+
+| `./tern bench --rate 20000 --duration 60s` | Waited | Install p50; p99, ms | Slowest from when due; from its first sending, s | 429s | Slowest 429, s | GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--warm-up 0s`, the machine's first run | **485** | **no result** | | | | |
+| The same | 7 | 95; 3,146 | 9.0; 3.8 | 69,943 | 1.13 | 9.2 |
+| The same | 2 | **no result** | | | | |
+| The usual warm-up | 4 | 108; 800 | 3.9; 2.2 | 312 | 0.76 | 9.7 |
+| The same | 8 | 82; 175 | 0.35; no more | 0 | | 9.2 |
+| The same with 0.7.0, seed 8803 | 4 | 116; 1,419 | 5.4; no more | 147 | 0.71 | 13.6 |
+
+The two with no result were stopped while they were being checked, after 220 and 128 s. The run that finished took 145. The first met a crowded host, and may well have been late.
+
+| `--scenario backlog --hold 6s --peak 20000 --duration 26s --warm-up 3s` | 0.7.0, seed 8802 | `abd05e3d` | Of the median |
+| --- | --- | --- | --- |
+| Waited | 1 | 1, 1, 1 | |
+| The first install, s | 8.54 | 5.57, 5.33, 5.40 | 0.63 |
+| All of them, s | 22.58 | 13.56, 13.94, 14.56 | 0.62 |
+| 429s | 171,929 | 0 | |
+| Changes that the checker found late | **8,358** | 0 | |
+
+The checker passed all three of 0.8.0. **The benchmark still failed each,** with `BOUND BROKEN`, since it counts the whole wait from the controllers' start.
+
+## What broadcast costs those that use none
+
+`./tern bench --duration 15s`, with seeds 8701 to 8703, on the commit that brought [floods](floods.md) and on its parent. The switches held as many rules in both.
+
+| | `58ddf66d` | `17d7a30d` | Of the medians |
+| --- | --- | --- | --- |
+| Waited | 7, 2, 1 | 1, 1, 1 | |
+| Controllers' cores | 9.75, 9.26, 9.24 | 9.08, 9.32, 9.09 | 0.98 |
+| Install p50, ms | 4.22, 4.03, 3.80 | 3.85, 3.98, 3.66 | 0.96 |
+| Install p99, ms | 18.3, 11.4, 11.1 | 11.1, 11.4, 10.4 | 0.98 |
+
+No cost shows. The worst pair is 0.6% dearer, where 3% is allowed.
+
 ## The first version, and other loads
 
 `./tern bench --duration 15s`, with seeds 8101 to 8103.
@@ -73,6 +111,7 @@ The benchmark has no load with balancers. On the cluster of `tern up`, `tools/ti
 
 **The run with `--guests` failed the checker,** with 22 switches that "go past the last group recorded". So did three more of `e1bf37e4` and three of 0.7.0, with seed 8101 at scales 1, 0.1 and 0.02: 19 to 58 switches each.
 The cluster went on ending migrations after the benchmark had stopped its record. `56700674` makes the load wait for those.
+One full-size run with that mend (`17d7a30d`, seed 8703, 4 s waited) had **no result** when it was stopped after 95 s, where one had taken 62. Its new wait asks about each of the 4,000 switches in turn, which may be why.
 
 ## The highest rate
 
@@ -93,7 +132,7 @@ The cluster went on ending migrations after the benchmark had stopped its record
 | | **13,000** | 2 | 39; 92 | 6.7 |
 | | 15,500 | 0 | 55; 123 | 7.8 |
 
-The two runs over the bound count from when a change was due. The checker, which counts from its sending, passed them.
+The two runs over the bound count from when a change was due. The checker passed them, though the first then ran into its limit of 100 s.
 0.7.0 met no limit on the quiet host, and 0.8.0's lies between 13,000 and 14,500. So the ratio is **under 1.36**, where 1.5 was wanted. [The earlier 2.0](input-rate.md#the-highest-rate) came from 0.7.0's busy host.
 
 ## All chassis controllers restart beside the giant
@@ -149,3 +188,7 @@ Times are p50 / p99 in ms, and a dash is over 3 s. The first row of each plan is
 After that step, the table check found **7, 1 and 0 wrong ports** under Tern, and none under OVN. Every other step's tables were right. The check reads a table once its watched rules have rested for 1 s, so Tern may have been catching up.
 Three more runs were made to find out, at `caec0022` (`--loads 1000:12 4000:8 8000:8`, seeds 8311 to 8313, 3 s waited at most), with a second reading of any wrong table after 12 s. None had a wrong port, so **those eight are unexplained.**
 Their p50 at 8,000 was 1.4 to 1.8 s. Of 47,000 to 53,000 retries, over 99% followed a 409 for a full subnet: the client's new ports overtake its deletions, and it then tries each every 20 ms. OVN's client keeps the order, in one transaction.
+
+## Not run again
+
+`--scenario flood`, `--scenario inputs`, a small cluster's memory, a start beside other work, and the race with traffic. The manual gives their earlier runs.

@@ -112,7 +112,7 @@ On the kernel datapath, six cases of `EthernetTest` passed: floods within groups
 | before | 754,651 | 3.89, 3.99, 3.70 | 37, 38, 18 |
 | after | 754,651 | 4.00, 4.02, 4.01 | 61, 46, 53 |
 
-The mean is 3.9% more cores, where 3% is allowed, and each pair was slower after. The runs before differ by 8% among themselves, so it needs timing on a quiet machine.
+The mean is 3.9% more cores, where 3% is allowed, and each pair was slower after. The runs before differ by 8% among themselves, so it was [timed again on a quiet machine](figures-0.8.0.md#what-broadcast-costs-those-that-use-none), where no cost showed.
 
 ## What is left
 
