@@ -53,6 +53,21 @@ A second checker, who also wrote none of the code, took `a23d1c54` after its ful
 | [The own port of a connection picked up from fragments](bugs/errors-miss-a-connection-picked-up-from-fragments.md) | None. The answer writes the same field of the tracker as an ordinary contest does. Until then the note's protocol is 0, so no rule for TCP lets an error in |
 | `RuleEstimate` counts 7 shared rules for a provider subnet, where it counted 5 | None. That count decides refusals in a replay, but no earlier release has provider subnets |
 
+#### The audit at full size
+
+`python3 testing/audit --seed 14401 --whole-deck` ran once at `a23d1c54`, on 26 cores, with 4,000 switches and 2,000 changes a second. Other checks ran on the machine's other six cores.
+It **passed** in 828 s. It played all 39 faults, all 27 verdicts held, `tern check` agreed, and the judge caught 59 of 59 corruptions.
+
+| What | Result |
+| --- | --- |
+| Judged | 32.8 million bundles; 53,114 acknowledged changes of the audit's own, and 1,224,281 of the load's, which were all saved |
+| The audit's slowest change | 3.61 s during a fault; 2.30 s from the end of a larger outage |
+| Over 10 s from the first sending | 30,434 of the load's, by up to 4.1 s. All fell in larger outages, or while a lost zone's switches were away. They were called installed at most 3.0 s after that ended. Outside outages and stalls the slowest took 2.46 s |
+| Edits by hand | The slowest repair outside an outage took 3.37 s, in a takeover. Three edits came when there was no status to ask; all others were repaired or reported in 2 s |
+| Bullies | They saved 153, 156 and 160 changes. The modest tenants got no 429 |
+
+Its switches are simulated, so it judges no packet, no port's `up` and no agent. It tries no broadcast, no forced recovery under load and no upgrade.
+
 ## An hour of load
 
 `tools/soak.py --minutes 60 --scale 0.1 --seed 14501` ran at `77cd3532`, so at **a tenth of the size**, with TLS and beside the full test runs. One controller of each layer was paused for 20 s every three minutes.
