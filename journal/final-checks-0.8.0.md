@@ -68,6 +68,22 @@ It **passed** in 828 s. It played all 39 faults, all 27 verdicts held, `tern che
 
 Its switches are simulated, so it judges no packet, no port's `up` and no agent. It tries no broadcast, no forced recovery under load and no upgrade.
 
+#### The records
+
+`python3 testing/record` ran once for each seed at `a23d1c54`, side by side on eight cores each, in `tools/sandbox`.
+
+| Options | Judged | Result |
+| --- | --- | --- |
+| `--seed 14411 --old-disks --floods` | 1,962 changes, 19 faults | passed |
+| `--seed 14412 --full-disks` | 3,809 changes, 29 faults | passed |
+| `--seed 14413 --upgrade-from` 0.7.0 | 3,023 changes, 10 faults | **failed** "an upgrade ends, and the level rises". Every other verdict held |
+
+The failure is the product's, in its launcher of local clusters. A switch that the record had told to refuse rules rightly halted the rollout.
+The next `tern upgrade` ran beside a `tern chaos`, which [overwrote its list of nodes](bugs/two-local-commands-lose-an-update.md), and no later attempt recovered. The seed was not run again.
+So **this check saw no upgrade end** on the release's code. That attempt also did not resume the halted rollout, which is not yet explained.
+
+The records have 12 simulated switches. They judge no packet, so `--floods` tries only the API and the tables. They try no overload, restore, change of members or zones, and their judge was not tried on corrupted evidence.
+
 ## An hour of load
 
 `tools/soak.py --minutes 60 --scale 0.1 --seed 14501` ran at `77cd3532`, so at **a tenth of the size**, with TLS and beside the full test runs. One controller of each layer was paused for 20 s every three minutes.

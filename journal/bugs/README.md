@@ -51,6 +51,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [standby-writes-over-a-put-back-table](standby-writes-over-a-put-back-table.md): A standby that is behind can write an older group over a table that was put back by hand, when its twin dies
 - [starved-cores-pass-the-bound](starved-cores-pass-the-bound.md): On cores that other work fills, a change can take over 10 s
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
+- [two-local-commands-lose-an-update](two-local-commands-lose-an-update.md): A local cluster forgets the nodes that were added while `tern chaos` held a fault
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unfiltered-member-loses-largest-udp](unfiltered-member-loses-largest-udp.md): On the user-space datapath, an unfiltered member of a balancer loses its own datagrams of over 32 fragments
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address

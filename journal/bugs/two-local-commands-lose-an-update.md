@@ -1,0 +1,16 @@
+# A local cluster forgets the nodes that were added while `tern chaos` held a fault
+
+Status: open
+
+**Found by** `testing/record --seed 14413 --upgrade-from` 0.7.0, in [the last check of 0.8.0](../final-checks-0.8.0.md#the-records).
+
+**How it showed.** `tern upgrade` started a tier while `tern chaos cut … --for` ran. Afterwards `cluster.json` lacked that tier, which ran on, and which `tern down` did not stop.
+The next `upgrade` gave its addresses to another tier, and failed with `RTNETLINK answers: File exists`. Two more rounds of `up` and `upgrade` failed too, so the upgrade never ended.
+No change was lost, and changes were still installed.
+
+**Cause.** Each command reads `cluster.json` once, and `LocalCluster.update` writes its own copy back with no lock between processes. Mending a fault does that, even if it starts no node.
+That code is as old as the launcher. Only local clusters have the file.
+
+**Until it is fixed,** run no command that adds or removes local nodes while a fault is held with `--for`. A fix would lock the file and read it again for each update.
+
+**Test.** It has none.
