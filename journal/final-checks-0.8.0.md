@@ -78,9 +78,10 @@ Its switches are simulated, so it judges no packet, no port's `up` and no agent.
 | `--seed 14412 --full-disks` | 3,809 changes, 29 faults | passed |
 | `--seed 14413 --upgrade-from` 0.7.0 | 3,023 changes, 10 faults | **failed** "an upgrade ends, and the level rises". Every other verdict held |
 
-The failure is the product's, in its launcher of local clusters. A switch that the record had told to refuse rules rightly halted the rollout.
+The failure is the product's. A switch that the record had told to refuse rules rightly halted the rollout.
 The next `tern upgrade` ran beside a `tern chaos`, which [overwrote its list of nodes](bugs/two-local-commands-lose-an-update.md), and no later attempt recovered. The seed was not run again.
-So **this check saw no upgrade end** on the release's code. That attempt also did not resume the halted rollout, which is not yet explained.
+So **this check saw no upgrade end** on the release's code. That attempt also did not resume the halted rollout, most likely since [a restarted member denies it](bugs/restarted-member-knows-no-rollout.md).
+That is a wrong answer, which no verdict of the record covers. Both bugs were then reproduced on small clusters. Both are open, and neither has a test.
 
 The records have 12 simulated switches. They judge no packet, so `--floods` tries only the API and the tables. They try no overload, restore, change of members or zones, and their judge was not tried on corrupted evidence.
 

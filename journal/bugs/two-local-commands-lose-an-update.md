@@ -8,6 +8,8 @@ Status: open
 The next `upgrade` gave its addresses to another tier, and failed with `RTNETLINK answers: File exists`. Two more rounds of `up` and `upgrade` failed too, so the upgrade never ended.
 No change was lost, and changes were still installed.
 
+It also shows with `tern chaos pause hv-0 --for 20s`, and `tern node add logical-3` meanwhile. After the mend that node is unlisted, and it outlives `tern down`.
+
 **Cause.** Each command reads `cluster.json` once, and `LocalCluster.update` writes its own copy back with no lock between processes. Mending a fault does that, even if it starts no node.
 That code is as old as the launcher. Only local clusters have the file.
 
