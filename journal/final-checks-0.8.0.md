@@ -85,6 +85,13 @@ That is a wrong answer, which no verdict of the record covers. Both bugs were th
 
 The records have 12 simulated switches. They judge no packet, so `--floods` tries only the API and the tables. They try no overload, restore, change of members or zones, and their judge was not tried on corrupted evidence.
 
+#### A shorter second audit
+
+`python3 testing/audit --seed 14402 --duration 210` ran once at `a23d1c54`, at the same size and on the same cores. It **passed** in 341 s, but there was time for only 11 of the 39 faults.
+All 27 verdicts held, `tern check` agreed, and the judge caught 59 of 59 corruptions. It judged 10.8 million bundles, and the load's 452,605 changes were all saved.
+The audit's slowest change during a fault took 2.63 s. In the two `lose_data` faults, 6,030 of the load's took over 10 s, up to 14.5 s.
+It left out lost zones, restarts of whole layers, failures while shards move, and every `each_layer`.
+
 ## An hour of load
 
 `tools/soak.py --minutes 60 --scale 0.1 --seed 14501` ran at `77cd3532`, so at **a tenth of the size**, with TLS and beside the full test runs. One controller of each layer was paused for 20 s every three minutes.

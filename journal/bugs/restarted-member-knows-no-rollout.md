@@ -10,8 +10,8 @@ It answers `GET /v1/rollout` with the state `none`, while another member says `h
 
 **What may follow,** by reading only. If that member takes the duty, `Pilot` sees two releases and no rollout, and begins one. That would undo the halt without an operator.
 
-**Cause.** Below level 9 a rollout is kept only in memory, and a chassis node hands it to a member once, when they link. Why this one missed it was not traced.
-A guess is that it arrives before `Rollouts` has set its listener with `MixedReleases.onTaken`.
+**Cause.** Below level 9 a rollout is kept only in memory, and a chassis node hands it to a member once, when they link.
+By reading, it can come too early: `LinksStage` opens those links, and only `DutiesStage` makes `Rollouts`, which sets the listener of `MixedReleases`. Until then the listener drops it. No trace has confirmed that.
 
 **Until it is fixed,** ask each input controller if one has restarted in mid-rollout, and send `tern rollout next` to one that knows of it. That way was not tried.
 
