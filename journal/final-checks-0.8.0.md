@@ -92,6 +92,19 @@ All 27 verdicts held, `tern check` agreed, and the judge caught 59 of 59 corrupt
 The audit's slowest change during a fault took 2.63 s. In the two `lose_data` faults, 6,030 of the load's took over 10 s, up to 14.5 s.
 It left out lost zones, restarts of whole layers, failures while shards move, and every `each_layer`.
 
+## The release, on its own code
+
+All ran at `a23d1c54`, beside the audit.
+
+| Check | Result |
+| --- | --- |
+| The README on a fresh clone, and in the unpacked archive, on two cores | The demo, the cluster and the first guest passed in both |
+| `stories.py upgrade` and `upgrade_balanced`, from 0.7.0 | passed: none of 45,662 and 47,827 datagrams lost |
+| Folders and backups of formats 1 to 9 | passed, in the full run. `format-9` is the fixture of 0.8.0 |
+| The lifecycle under real Nova, with Neutron 29 | passed. A live migration's longest gap was 0.13 s |
+| Tempest and its plugin there | **One scenario [failed](bugs/open-port-with-a-new-mac-gets-no-answers.md).** The others passed, were skipped, or were refused as expected |
+| On the kernel datapath: six cases of `EthernetTest`, three of `IcmpTest` and one of `OpenersTest` | passed |
+
 ## An hour of load
 
 `tools/soak.py --minutes 60 --scale 0.1 --seed 14501` ran at `77cd3532`, so at **a tenth of the size**, with TLS and beside the full test runs. One controller of each layer was paused for 20 s every three minutes.

@@ -34,6 +34,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
 - [networkmanager-loses-ipv6-at-each-advertisement](networkmanager-loses-ipv6-at-each-advertisement.md): A guest with NetworkManager loses IPv6 for a second or two each minute
 - [new-syn-is-refused-by-a-contested-entry](new-syn-is-refused-by-a-contested-entry.md): A new SYN can be refused by the contested entry of an older connection
+- [open-port-with-a-new-mac-gets-no-answers](open-port-with-a-new-mac-gets-no-answers.md): An open port whose guest changes its MAC gets no answers at its own address
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
 - [options-behind-fragment-header-are-lost](options-behind-fragment-header-are-lost.md): On the user-space datapath, a filtered port loses IPv6 datagrams that have destination options behind their fragment header
 - [peers-forget-when-a-pairs-holders-change](peers-forget-when-a-pairs-holders-change.md): When a pair's holders change, its idle flows do not survive a migration
