@@ -30,6 +30,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
 - [measured-fragments-teach-no-unfiltered-server](measured-fragments-teach-no-unfiltered-server.md): An unfiltered server's answers wait, if fragments picked its connection up on the way to a narrower network
 - [missed-return-of-a-member-needs-a-restart](missed-return-of-a-member-needs-a-restart.md): A lower controller that missed a member's return needs a restart to follow it
+- [migrations-end-too-slowly](migrations-end-too-slowly.md): The cluster ends at most 200 live migrations a second
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
 - [networkmanager-loses-ipv6-at-each-advertisement](networkmanager-loses-ipv6-at-each-advertisement.md): A guest with NetworkManager loses IPv6 for a second or two each minute
