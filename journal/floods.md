@@ -69,7 +69,7 @@ Neutron has no setting for broadcast, so the driver asks for it on every Geneve 
 
 ## The packet model
 
-**Of six seeds of `FloodModelTest`, only seed 1 has played to its end.** Four stopped at bugs that need no flood. None has shown a frame at another tenant or past a group since the fragments above.
+**Of six seeds of `FloodModelTest`, only 1 and 3 have played to their end.** Four once stopped at bugs that need no flood. None has shown a frame at another tenant or past a group since the fragments above.
 The first runs:
 
 | Seed | Stopped in round | Why |
@@ -92,6 +92,8 @@ Then came these, in user space, on the rules of `77cd3532`:
 | 5 | Stopped in round 26, and so did its conversation alone | [An unfiltered server's answer was lost](bugs/measured-fragments-teach-no-unfiltered-server.md). The shared address and the open port were suspected first, and three trials ruled them out |
 | 4 | Ended by hand after four minutes, with no failure until then | With that guess in the model |
 | 5 | Its conversation alone passed | With that bug in `KnownFaults`. The whole seed was not played again |
+
+At `a23d1c54`, with the errors mended, seed 3 passed: 131 rounds and 214,516 packets.
 
 **The exception is sound.** The manual lets an open port send from any IP and any MAC that is not reserved, and floods ARP for a free address whatever the groups say. The model draws no reserved MAC for it.
 But the excuse beside it took any ARP or solicitation from a MAC of the network, so no false claim could be noticed. Now a neighbour must have sent those very bytes, and be open, or claim its own address or a free one within its pairs.
