@@ -30,11 +30,14 @@ public final class FeatureLevel {
   /** Release 0.8.0. The changelog lists what it adds, and what it judges or stores differently. */
   public static final int STEADY = 9;
 
+  /** Release 0.9.0. The changelog lists what it judges or stores differently. */
+  public static final int STRICT = 10;
+
   /** The top level of the oldest release that may run beside this one, which is 0.7.0. */
   public static final int OLDEST_PEER = SOUND;
 
   /** The highest level of this release, at which it founds a cluster. */
-  public static final int TOP = STEADY;
+  public static final int TOP = STRICT;
 
   private FeatureLevel() {}
 
