@@ -106,7 +106,7 @@ class Host:
         self.app.start("app")
         self.running(30)[0].remove()
 
-    def _spawn(self, name, line):
+    def spawn(self, name, line):
         with open(f"{self.folder}/{name}.log", "a") as log:
             self.daemons[name] = subprocess.Popen(line.split(), stdout=log, stderr=log)
 
@@ -115,12 +115,12 @@ class Host:
         self.daemons.pop(name).wait()
 
     def start_database(self):
-        self._spawn("database", f"ovsdb-server --remote=punix:{self.folder}/db.sock --pidfile"
+        self.spawn("database", f"ovsdb-server --remote=punix:{self.folder}/db.sock --pidfile"
                                 " --remote=db:Open_vSwitch,Open_vSwitch,manager_options")
         sh("ovs-vsctl --retry --timeout=60 --no-wait init")
 
     def start_switch(self):
-        self._spawn("switch", "ovs-vswitchd --pidfile" + ("" if self.rules else " --disable-system"))
+        self.spawn("switch", "ovs-vswitchd --pidfile" + ("" if self.rules else " --disable-system"))
 
     def await_switch(self):
         self.until(lambda: "dpid" in sh("ovs-ofctl show br-int", check=False), 20)

@@ -4,13 +4,16 @@ usage: mocks.py ADDRESS HTTP_PORT DNS_PORT SECRET_FILE [FOLDER]
 
 The compute service refuses what is not signed. It serves FOLDER/INSTANCE_ID/PATH, or without a
 folder repeats the request as JSON. The resolver gives 203.0.113.99 for every name.
+If MOCKS_PEM names a file with a key and a certificate, the compute service speaks https.
 """
 
 import hmac
 import http.server
 import json
+import os
 import pathlib
 import socketserver
+import ssl
 import sys
 import threading
 
@@ -49,4 +52,9 @@ class Resolver(socketserver.BaseRequestHandler):
 address, http_port, dns_port, secret, *folder = sys.argv[1:]
 socketserver.TCPServer.allow_reuse_address, socketserver.TCPServer.request_queue_size = True, 128
 threading.Thread(target=socketserver.UDPServer((address, int(dns_port)), Resolver).serve_forever, daemon=True).start()
-socketserver.ThreadingTCPServer((address, int(http_port)), Compute).serve_forever()
+compute = socketserver.ThreadingTCPServer((address, int(http_port)), Compute)
+if pem := os.environ.get("MOCKS_PEM"):
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(pem)
+    compute.socket = tls.wrap_socket(compute.socket, server_side=True)
+compute.serve_forever()

@@ -17,6 +17,7 @@ import time
 
 sys.dont_write_bytecode = True
 from host import Host, sh  # noqa: E402
+from services import try_services  # noqa: E402
 from tenant import SWITCHES, Tenant  # noqa: E402
 
 ROOT = os.path.dirname(os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
@@ -284,6 +285,13 @@ def upgrade_killed(host):
 def upgrade_balanced(host: Host) -> tuple[bool, str]:
     """The upgrade, with connections through a load balancer and over IPv6 too, and with tern-attach run only once."""
     return upgrade(host, balanced=True)
+
+
+@story
+def services(host: Host) -> tuple[bool, str]:
+    """Guests get names, metadata by http and https, and health checks, and the agent serves its metrics."""
+    worked = try_services(host)
+    return all(worked.values()), f"works: {worked}"
 
 
 def cpu_seconds(pid):

@@ -17,8 +17,12 @@ SWITCHES = 3
 _NETWORK_NAMESPACE = 0x40000000
 
 
+def _run_folder(host, switch):
+    return f"{host.folder}/cluster/ovs/{switch}"
+
+
 def _on(host, switch, line):
-    return sh(f"export OVS_RUNDIR={host.folder}/cluster/ovs/{switch}; {line}")
+    return sh(f"export OVS_RUNDIR={_run_folder(host, switch)}; {line}")
 
 
 def _lay_cables(host):
@@ -44,9 +48,9 @@ def _overflows():
 class Stack:
     """A network namespace with one interface on a switch."""
 
-    def __init__(self, host, switch, name, label):
+    def __init__(self, run_folder, name, label):
         self.name = name
-        _on(host, switch, f"ovs-vsctl add-port br-int {name} -- set interface {name} type=tap external_ids:iface-id={label}")
+        sh(f"OVS_RUNDIR={run_folder} ovs-vsctl add-port br-int {name} -- set interface {name} type=tap external_ids:iface-id={label}")
 
     def configure(self, ip, gateway, mac=None):
         self.ip = ip
@@ -163,7 +167,7 @@ class Tenant:
         self.pairs = [(self.boot(name, switch, subnet, "egress"), [server], server.ip)
                       for name, switch, subnet in (("near", "hv-0", 1), ("routed", "hv-2", 2))]
         if way_out:
-            outside = Stack(host, "hv-2", "outside", "uplink/public").configure("203.0.113.1", "203.0.113.2")
+            outside = Stack(_run_folder(host, "hv-2"), "outside", "uplink/public").configure("203.0.113.1", "203.0.113.2")
             host.change(
                 {"kind": "external_network", "name": "public", "cidr": "203.0.113.0/24", "switches": ["hv-2"]},
                 {"kind": "router", "name": "r", "external_network": "public", **self.own},
@@ -198,7 +202,7 @@ class Tenant:
     def boot(self, name, switch, subnet, group):
         self.host.change({"kind": "port", "name": name, "subnet": f"s{subnet}", "switch": switch, "iface_id": name,
                           "security_groups": [group], **self.own})
-        stack, path = Stack(self.host, switch, name, name), "/v1/tenants/shop/ports/" + name
+        stack, path = Stack(_run_folder(self.host, switch), name, name), "/v1/tenants/shop/ports/" + name
         # Release 0.3.0 makes the device anew when it gives it its number.
         up = self.host.until(lambda: sh(f"ip link set {name} up", check=False) or self.host.api(path)["up"], 30)
         assert up is not None, name + " must come up"
