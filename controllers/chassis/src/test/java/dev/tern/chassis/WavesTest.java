@@ -8,7 +8,6 @@ import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.Release;
 import dev.tern.node.map.Rollout;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -212,17 +211,10 @@ class WavesTest {
     return bed.<List<Release>>ask(bed.installs::releases).getLast().entries().get(key).reason();
   }
 
-  /** Below the level at which the log takes it, this is how it outlasts an input controller. */
+  /** The node says it once, when they link, which may be before anybody there asks. */
   @Test
-  void aChassisNodePassesTheRolloutOnToAnInputControllerThatLacksIt() {
+  void anInputControllerKeepsTheRolloutThatAChassisNodePassesOn() {
     firstWave(2);
-    List<Rollout> heard = new ArrayList<>();
-    bed.installs.releases.follow(null, true);
-    bed.installs.releases.onTaken(heard::add);
-    bed.world.cutOneWay("input-0", "new-0");
-    bed.world.run(ofSeconds(10));
-    bed.world.heal();
-    bed.until(() -> !heard.isEmpty());
-    assertThat(heard).containsOnly(inFirstWave);
+    assertThat(bed.installs.releases.taken()).isEqualTo(inFirstWave);
   }
 }

@@ -69,7 +69,15 @@ final class DutiesStage {
             installs);
     attendances = new Attendances(health, links.desk, monitor::members);
     placer = Placer.of(attendances, configuration);
-    rollouts = new Rollouts(configuration, installs, health, workers.housekeeping());
+    rollouts =
+        new Rollouts(
+            links.log,
+            configuration,
+            installs,
+            health,
+            setup.data().resolve("rollout"),
+            workers.housekeeping(),
+            Thread::startVirtualThread);
     roll = new RollCall(links.controllers, links.probes, monitor, installs, workers.bulk());
   }
 
@@ -84,7 +92,7 @@ final class DutiesStage {
             new ChassisInquiry.Hearing(
                     monitor.ready() && setup.host().stuckLoop().isEmpty(),
                     installs.absences.heardHere())
-                .toNote());
+                .toNote(rollouts.note()));
     setup.atClose().accept(links.probes::close);
     var duties = new Duties(links.installsLoop);
     monitor.addTo(duties, workers.housekeeping());

@@ -11,7 +11,8 @@ import dev.tern.model.Switch;
 import dev.tern.node.map.Rollout;
 import dev.tern.node.map.Rollout.Phase;
 import dev.tern.node.map.Rollout.Wave;
-import java.util.EnumMap;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides each step of a {@link Rollout}. It keeps only how long things have been as they are, so
- * any member can go on from the last step, and at worst waits once more. One thread calls {@link
- * #review} at a time.
+ * any member can go on from the last step, and at worst waits once more. It takes a tier for gone
+ * or failed only on a majority's word. One thread calls {@link #review} at a time.
  */
 final class Pilot {
-  /** Chassis nodes pass on a rollout that the log lacks as soon as they have linked. */
+  /** Chassis nodes pass on a rollout that the log has lost as soon as they have linked. */
   private static final long BEGIN_NANOS = MILLISECONDS.toNanos(400);
 
   /** Long enough for a restart, and leaves half of the time in which a change is installed. */
@@ -41,9 +42,19 @@ final class Pilot {
     SOUND
   }
 
+  /** The spell of one switch that only the old tier reaches. */
+  private record Stranded(int key) {}
+
+  private static final long NO_PROOF = -1;
+
   private final long settleNanos;
-  private Map<Spell, Long> since = new EnumMap<>(Spell.class);
-  private Map<Spell, Long> ongoing = new EnumMap<>(Spell.class);
+  private Map<Object, Long> since = new HashMap<>();
+  private Map<Object, Long> ongoing = new HashMap<>();
+
+  /** The group that the new tier is to install before the next step, as of the last two reviews. */
+  private long proof = NO_PROOF;
+
+  private long earlierProof = NO_PROOF;
 
   /** Those of the wave that have been seen with the new rules. */
   private final Set<Integer> taken = new HashSet<>();
@@ -58,7 +69,9 @@ final class Pilot {
   /** Whether there is nothing to decide, so that no {@link Scene} is needed. */
   static boolean atRest(@Nullable Rollout rollout, List<Release> releases) {
     return releases.isEmpty()
-        || (releases.size() == 1 && !lacksSwitches(rollout, releases.getFirst()));
+        || (releases.size() == 1
+            && (rollout == null || !rollout.open())
+            && !lacksSwitches(rollout, releases.getFirst()));
   }
 
   private static boolean lacksSwitches(@Nullable Rollout rollout, Release only) {
@@ -74,6 +87,7 @@ final class Pilot {
   /** What this member saw before now counts no more. */
   void forget() {
     ongoing.clear();
+    proof = NO_PROOF;
   }
 
   /** The next step, or the same rollout if none is due. */
@@ -85,54 +99,99 @@ final class Pilot {
     }
     now = nowNanos;
     since = ongoing;
-    ongoing = new EnumMap<>(Spell.class);
+    ongoing = new HashMap<>();
+    earlierProof = proof;
+    proof = NO_PROOF;
     Rollout next = byReleasesHeard(rollout, scene);
     if (next != null || rollout == null) {
       return next;
     }
-    Release old = scene.release(rollout.from());
-    Release fresh = scene.release(rollout.to());
-    if (fresh != null && fresh.works()) {
-      return rollout.phase() == Phase.FORWARD ? byWave(rollout, fresh, scene) : rollout;
-    } else if (old == null
-        || !old.current()
-        || !mayGoBack(rollout, scene)
-        || !lasted(Spell.NEW_TIER_FAILED, TIER_LOST_NANOS)) {
-      return rollout;
-    } else if (rollout.wave().number() > 0) {
-      return rollout.stop("no replica of some shard of the new tier is at work");
+    next = byNewTier(rollout, scene);
+    if (next != null) {
+      return next;
     }
-    return fresh == null
-        ? Rollout.begin(rollout, scene.group(), old.rules(), old.rules())
+    Release fresh = scene.release(rollout.to());
+    return rollout.phase() == Phase.FORWARD && fresh != null && fresh.works()
+        ? byWave(rollout, fresh, scene)
         : rollout;
   }
 
+  /** Whether the next step waits for a group to be saved, and none has come by itself. */
+  boolean wantsGroup(Scene scene) {
+    return proof == earlierProof && proof > scene.group();
+  }
+
   /** Call it in each review in which the spell holds. */
-  private boolean lasted(Spell spell, long nanos) {
+  private boolean lasted(Object spell, long nanos) {
     long began = since.getOrDefault(spell, now);
     ongoing.put(spell, began);
     return now - began >= nanos;
+  }
+
+  /**
+   * Whether the tier has installed a group that was saved since this was first asked. In a quiet
+   * cluster, one that hears nothing looks as well as any other. Call it in each review until then.
+   */
+  private boolean proved(Release fresh, Collection<Integer> switches, Scene scene) {
+    if (scene.switches().isEmpty()) {
+      return true;
+    }
+    proof = earlierProof == NO_PROOF ? scene.group() + 1 : earlierProof;
+    return fresh.confirmed() >= proof
+        && switches.stream().allMatch(key -> fresh.hasInstalled(key, proof));
   }
 
   /** A rollout begins when a newer release comes, and ends when one release is left. */
   private @Nullable Rollout byReleasesHeard(@Nullable Rollout rollout, Scene scene) {
     List<Release> heard = scene.releases();
     Release newest = heard.getLast();
+    int rules = newest.rules();
     if (heard.size() > 1) {
-      boolean news = rollout == null || newest.rules() > rollout.to();
+      boolean news = rollout == null || rules > rollout.to();
       return news && lasted(Spell.NEW_RELEASE, BEGIN_NANOS) ? begin(rollout, scene) : null;
-    }
-    boolean ofRollout = rollout != null && newest.rules() == rollout.to();
-    boolean stopped = ofRollout && rollout != null && rollout.phase() != Phase.FORWARD;
-    if (!newest.works()
+    } else if (!newest.works()
         || !lacksSwitches(rollout, newest)
-        || (rollout != null && newest.rules() == rollout.from() && mayGoBack(rollout, scene))
-        || !(scene.inMap(newest) || (!stopped && lasted(Spell.ONE_RELEASE, TIER_LOST_NANOS)))) {
+        || !scene.others().hearsNothingBut(rules)
+        || (rollout != null && rules == rollout.from() && mayGoBack(rollout, scene))) {
       return null;
     }
-    return rollout != null && ofRollout
-        ? rollout.done()
-        : Rollout.begin(rollout, scene.group(), newest.rules(), newest.rules());
+    boolean oldTierLost = lasted(Spell.ONE_RELEASE, TIER_LOST_NANOS);
+    if (rollout != null && rules == rollout.to()) {
+      return !rollout.stopped() && oldTierLost && proved(newest, List.of(), scene)
+          ? rollout.done()
+          : null;
+    }
+    return oldTierLost || newest.nodes().stream().allMatch(scene.mapped())
+        ? Rollout.begin(rollout, scene.group(), rules, rules)
+        : null;
+  }
+
+  /** Stops it if the new tier has failed, while the old one could do the work. */
+  private @Nullable Rollout byNewTier(Rollout rollout, Scene scene) {
+    Release old = scene.release(rollout.from());
+    Release fresh = scene.release(rollout.to());
+    if (old == null
+        || !old.current()
+        || !(rollout.phase() == Phase.FORWARD || mayGoBack(rollout, scene))
+        || !scene.others().findsUnfit(rollout.to())) {
+      return null;
+    } else if (rollout.phase() == Phase.FORWARD && rollout.wave().number() == 0) {
+      return fresh == null
+              && scene.others().hearsNothingOf(rollout.to())
+              && lasted(Spell.NEW_TIER_FAILED, TIER_LOST_NANOS)
+          ? Rollout.begin(rollout, scene.group(), old.rules(), old.rules())
+          : null;
+    } else if (fresh == null || !fresh.current()) {
+      return lasted(Spell.NEW_TIER_FAILED, TIER_LOST_NANOS)
+          ? rollout.stop("no replica of some shard of the new tier is at work")
+          : null;
+    }
+    Set<Integer> lost = new HashSet<>(Soundness.stranded(rollout, old, fresh));
+    lost.removeIf(key -> !lasted(new Stranded(key), TIER_LOST_NANOS));
+    return scene.among(lost).stream()
+        .findFirst()
+        .map(first -> rollout.stop("the new tier cannot reach " + first.name()))
+        .orElse(null);
   }
 
   private static Rollout begin(@Nullable Rollout last, Scene scene) {
@@ -148,24 +207,37 @@ final class Pilot {
 
   private Rollout byWave(Rollout rollout, Release fresh, Scene scene) {
     Wave wave = rollout.wave();
+    Release old = scene.release(rollout.from());
     if (wave.number() == 0) {
-      return fresh.current() ? onward(rollout, scene) : rollout;
+      if (rollout.step() == 0 && old != null && holdsAnyOf(old, fresh, scene)) {
+        return rollout.stop(
+            "some switches have the new rules, by a rollout that has left no record");
+      }
+      return fresh.current() && proved(fresh, List.of(), scene) ? onward(rollout, scene) : rollout;
     }
     String flaw = Soundness.flaw(wave, fresh, scene);
     if (flaw != null) {
       return lasted(Spell.UNSOUND, UNSOUND_NANOS) ? rollout.stop(flaw) : rollout;
     }
     wave.switches().stream().filter(fresh::holds).forEach(taken::add);
-    List<Integer> awaited =
+    List<Integer> writable =
         scene.among(wave.switches()).stream()
             .map(Switch::key)
-            .filter(key -> !taken.contains(key) && !scene.unwritable().contains(key))
+            .filter(key -> !scene.unwritable().contains(key))
             .toList();
+    List<Integer> awaited =
+        wave.hurried() ? writable.stream().filter(scene::isGateway).toList() : writable;
     boolean passed =
-        wave.hurried()
-            ? awaited.stream().noneMatch(scene::isGateway)
-            : awaited.isEmpty() && lasted(Spell.SOUND, settleNanos);
+        taken.containsAll(awaited)
+            && (wave.hurried() || lasted(Spell.SOUND, settleNanos))
+            && proved(fresh, awaited, scene)
+            && (old == null
+                || Soundness.stranded(rollout, old, fresh).stream().noneMatch(awaited::contains));
     return passed ? onward(rollout, scene) : rollout;
+  }
+
+  private static boolean holdsAnyOf(Release old, Release fresh, Scene scene) {
+    return scene.switches().stream().anyMatch(it -> old.leaves(it.key()) && fresh.holds(it.key()));
   }
 
   /** A tier that takes no switch back has lost for good those that the new one has already. */
@@ -208,7 +280,9 @@ final class Pilot {
     } else if (scene.releases().stream().noneMatch(each -> each.rules() > rollout.from())) {
       throw new Refusal(Problem.Code.CONFLICT, "no tier with newer rules runs; start one first");
     }
-    return scene.releases().size() == 1 ? rollout.done() : begin(rollout, scene);
+    return scene.releases().size() == 1
+        ? rollout.done()
+        : begin(rollout, scene).with(Set.of(), Wave.NONE);
   }
 
   /** It is 0 after going back, so that a repeated {@link #next} does not hurry the first wave. */

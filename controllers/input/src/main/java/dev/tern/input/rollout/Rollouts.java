@@ -2,28 +2,41 @@ package dev.tern.input.rollout;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Operation;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.confirm.tier.Presence;
 import dev.tern.confirm.tier.Release;
+import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
 import dev.tern.input.replica.Configuration;
 import dev.tern.model.ExternalNetwork;
+import dev.tern.model.Kind;
 import dev.tern.model.Switch;
+import dev.tern.node.Json;
 import dev.tern.node.Tunable;
+import dev.tern.node.Wire;
 import dev.tern.node.map.Rollout;
 import dev.tern.node.map.ShardMap;
 import io.prometheus.metrics.core.metrics.Gauge;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class Rollouts {
   private static final Logger LOG = LoggerFactory.getLogger(Rollouts.class);
   private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long EXCHANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final Gauge STOPPED =
       Gauge.builder()
@@ -42,6 +56,7 @@ public final class Rollouts {
           .help("Whether a rollout has gone back or halted, while its new tier runs")
           .register();
 
+  private final ReplicatedLog<?> log;
   private final Configuration configuration;
   private final Installs installs;
   private final ClusterHealth health;
@@ -49,48 +64,98 @@ public final class Rollouts {
   private final RolloutStore store;
   private final Pilot pilot;
   private CompletableFuture<?> underWay = completedFuture(true);
+  private Set<Integer> heard = Set.of();
+  private Set<Integer> fit = Set.of();
 
   /** As of the last review. The status must not wait for the thread that applies the log. */
   private volatile List<ExternalNetwork> lastNetworks = List.of();
 
+  /** As of the last tick. */
+  private volatile List<Release> lastReleases = List.of();
+
+  private volatile byte[] note = {};
+
+  /**
+   * @param file keeps the order while the log cannot
+   * @param writer writes that file, and may wait for the disk
+   */
   public Rollouts(
-      Configuration configuration, Installs installs, ClusterHealth health, Executor worker) {
+      ReplicatedLog<?> log,
+      Configuration configuration,
+      Installs installs,
+      ClusterHealth health,
+      Path file,
+      Executor worker,
+      Executor writer) {
+    this.log = log;
     this.configuration = configuration;
     this.installs = installs;
     this.health = health;
     this.worker = worker;
-    store = new RolloutStore(configuration);
+    store =
+        new RolloutStore(
+            configuration,
+            new UnloggedOrder(new OrderFile(file), writer),
+            installs.releases::taken,
+            since -> Poll.of(log, health.controllers().self(), since),
+            health::nanoTime);
     long settle = health.controllers().file().tuning().get(Tunable.ROLLOUT_SETTLE_SECONDS);
     pilot = new Pilot(TimeUnit.SECONDS.toNanos(settle));
-    installs.releases.onTaken(store::taken);
   }
 
+  /** The duties must run on the loop of the installs. */
   public void addTo(Duties duties) {
+    duties.every(EXCHANGE_NANOS, this::exchange);
     duties.every(REVIEW_NANOS, this::tick);
   }
 
-  /** Whether some switches are still to get other rules, or to keep an older release's. */
+  /** What the other members are to be told. Any thread may call this. */
+  public byte[] note() {
+    return note;
+  }
+
+  /** Whether some switches may yet get other rules, or have to keep an older release's. */
   public boolean unfinished() {
     Rollout rollout = store.get();
-    return rollout != null && rollout.open();
+    List<Release> releases = lastReleases;
+    return !store.sure()
+        || (rollout != null
+            && (rollout.open()
+                || (rollout.stopped()
+                    && (releases.isEmpty() || !Pilot.atRest(rollout, releases)))));
+  }
+
+  private void exchange() {
+    note = Wire.toBytes(store.tick(heard, fit)::write);
+    announce();
   }
 
   private void tick() {
-    announce();
+    List<Release> releases = installs.releases.each();
+    Rollout rollout = store.get();
+    lastReleases = releases;
+    heard = rulesOf(releases.stream());
+    fit = rulesOf(releases.stream().filter(it -> Soundness.fit(it, rollout, releases)));
     if (underWay.isDone()) {
-      underWay = releases().thenCompose(this::review);
+      underWay = review(rollout, releases);
     }
+  }
+
+  private static Set<Integer> rulesOf(Stream<Release> releases) {
+    return releases.map(Release::rules).collect(Collectors.toSet());
   }
 
   private void announce() {
     installs.releases.follow(store.get(), configuration.ready());
   }
 
-  private CompletableFuture<?> review(List<Release> releases) {
-    Rollout rollout = store.get();
+  private CompletableFuture<?> review(@Nullable Rollout rollout, List<Release> releases) {
     boolean stopped = rollout != null && rollout.stopped() && !Pilot.atRest(rollout, releases);
     STOPPED.set(stopped ? 1 : 0);
-    if (health.outOfTouch() || Pilot.atRest(rollout, releases)) {
+    Rollout toLog = store.toLog();
+    if (toLog != null && log.leads() && configuration.ready()) {
+      return store.replace(toLog, toLog, null);
+    } else if (health.outOfTouch() || Pilot.atRest(rollout, releases)) {
       pilot.forget();
       return completedFuture(true);
     }
@@ -98,36 +163,51 @@ public final class Rollouts {
         .thenCompose(
             scene -> {
               Rollout next = pilot.review(rollout, scene, health.nanoTime());
-              return next == null || next.equals(rollout)
-                  ? completedFuture(false)
-                  : health
-                      .ifOnDuty(
-                          installs.absences.heardHere(), () -> take(rollout, next, scene, null))
-                      .thenApply(_ -> true);
+              if (next != null && !next.equals(rollout)) {
+                return ifOnDuty(() -> take(rollout, next, scene, null));
+              }
+              return pilot.wantsGroup(scene)
+                  ? ifOnDuty(() -> configuration.submit(idleChange(scene)))
+                  : completedFuture(false);
             });
+  }
+
+  /** It alters nothing, but makes a group that passes through all three layers. */
+  private static Command idleChange(Scene scene) {
+    String name = scene.switches().getFirst().name();
+    Operation op =
+        OperationParser.single(
+            Operation.Verb.PATCH, Kind.SWITCH, null, name, Json.MAPPER.createObjectNode());
+    return new Command.Resubmit(
+        Command.Resubmit.AT_ONCE,
+        new Command.Submit(Caller.OPERATOR, new Change(List.of(op), null)));
+  }
+
+  private CompletableFuture<Boolean> ifOnDuty(Supplier<CompletableFuture<?>> duty) {
+    return health.ifOnDuty(installs.absences.heardHere(), duty).thenApply(_ -> true);
   }
 
   private CompletableFuture<Boolean> take(
       @Nullable Rollout seen, Rollout next, Scene scene, @Nullable Call by) {
-    CompletableFuture<Boolean> kept = store.replace(seen, next, by);
-    announce();
-    return kept.thenApplyAsync(
-        yes -> {
-          announce();
-          if (yes && next.from() == next.to()) {
-            LOG.info("all switches are to have rules {}", next.to());
-          } else if (yes) {
-            LOG.info(RolloutStatus.of(next, scene).summary());
-          }
-          return yes;
-        },
-        worker);
+    return store
+        .replace(seen, next, by)
+        .thenApplyAsync(
+            yes -> {
+              announce();
+              if (yes && next.from() == next.to()) {
+                LOG.info("all switches are to have rules {}", next.to());
+              } else if (yes) {
+                LOG.info(RolloutStatus.of(next, scene).summary());
+              }
+              return yes;
+            },
+            worker);
   }
 
   /** Takes an operator's step. If another gets in first, it is worked out again from that. */
   CompletableFuture<RolloutStatus> edit(
       Call call, BiFunction<@Nullable Rollout, Scene, @Nullable Rollout> step) {
-    return configuration
+    return store
         .caughtUp()
         .thenCompose(_ -> scene())
         .thenCompose(
@@ -187,6 +267,7 @@ public final class Rollouts {
     return new Scene(
         configuration.group(),
         releases,
+        store.poll(),
         name -> map.node(name).isPresent(),
         switches,
         networks,

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What one input controller sees of a rollout at one moment.
  *
  * @param releases the oldest first
+ * @param others what the other input controllers say
  * @param mapped whether the map has a node of this name
  * @param switches in order of name
  * @param unwritable the keys of those that are away, or belong to another cluster
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 record Scene(
     long group,
     List<Release> releases,
+    Poll others,
     Predicate<String> mapped,
     List<Switch> switches,
     List<ExternalNetwork> networks,

@@ -8,6 +8,7 @@ import dev.tern.input.health.SwitchHealth;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.node.map.Rollout;
 import dev.tern.node.map.Rollout.Wave;
 import dev.tern.universal.AgentReport;
 import java.util.ArrayList;
@@ -46,6 +47,24 @@ final class Soundness {
       }
     }
     return troubles;
+  }
+
+  /** The switches that are to have the new rules, and that only the old tier reaches. */
+  static List<Integer> stranded(Rollout rollout, Release old, Release fresh) {
+    return fresh.entries().values().stream()
+        .filter(entry -> !entry.deleted() && !entry.contact().open())
+        .map(LaggingSwitch::key)
+        .filter(key -> rollout.rulesFor(key) == fresh.rules() && old.reaches(key))
+        .toList();
+  }
+
+  /** For {@link Word#fit}. */
+  static boolean fit(Release release, @Nullable Rollout rollout, List<Release> all) {
+    return release.current()
+        && (rollout == null
+            || all.stream()
+                .filter(old -> old.rules() == rollout.from() && old.rules() != release.rules())
+                .allMatch(old -> stranded(rollout, old, release).isEmpty()));
   }
 
   /** Why the wave is unsound, if it is. */

@@ -32,13 +32,16 @@ public final class ChassisInquiry implements AbsenceJudge.Inquiry {
 
   /** What one member says. */
   public record Hearing(boolean ready, Set<String> chassis) {
-    public byte[] toNote() {
+    /** The note starts with this, and goes on with the rest. */
+    public byte[] toNote(byte[] rest) {
       return Wire.toBytes(
-          out -> Wire.writeList(out.writeBoolean(ready), chassis, Wire::writeString));
+          out -> {
+            Wire.writeList(out.writeBoolean(ready), chassis, Wire::writeString);
+            out.writeBytes(rest);
+          });
     }
 
-    static Hearing ofNote(byte[] note) {
-      ByteBuf in = ArrayBuf.of(note);
+    public static Hearing read(ByteBuf in) {
       return new Hearing(in.readBoolean(), Set.copyOf(Wire.readList(in, Wire::readString)));
     }
   }
@@ -107,7 +110,9 @@ public final class ChassisInquiry implements AbsenceJudge.Inquiry {
   }
 
   private void awaitNote(String name, long since, CompletableFuture<Optional<Hearing>> hearing) {
-    notes.of(name, since).ifPresent(note -> hearing.complete(Optional.of(Hearing.ofNote(note))));
+    notes
+        .of(name, since)
+        .ifPresent(note -> hearing.complete(Optional.of(Hearing.read(ArrayBuf.of(note)))));
     if (!hearing.isDone()) {
       loop.schedule(LOOK_NANOS, () -> awaitNote(name, since, hearing));
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.config.field.Refusal;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.LaggingSwitch.Condition;
+import dev.tern.confirm.report.LaggingSwitch.Contact;
 import dev.tern.confirm.tier.Release;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Switch;
@@ -41,6 +42,21 @@ class PilotTest {
   private final Set<Integer> dark = new HashSet<>();
   private final Map<Integer, String> troubles = new HashMap<>();
   private final List<Set<Integer>> waves = new ArrayList<>();
+
+  /** The releases that only this member does not hear. */
+  private final Set<Integer> missed = new HashSet<>();
+
+  /** The switches that only the new tier has lost. */
+  private final Set<Integer> stranded = new HashSet<>();
+
+  private boolean othersAnswer = true;
+
+  /** Only the pilot has changes saved. */
+  private long group;
+
+  /** The last group that the new tier hears of. */
+  private long deafAfter = Long.MAX_VALUE;
+
   private int mapped = OLD;
   private Pilot pilot = new Pilot(SETTLE * SECOND);
   private Rollout rollout;
@@ -88,20 +104,42 @@ class PilotTest {
           boolean refuses =
               refusing.contains(key) && rollout != null && rollout.rulesFor(key) == rules;
           String reason = refuses ? LaggingSwitch.REFUSED + "bad field" : LaggingSwitch.OLDER_RULES;
-          if (theirs != rules) {
+          if (rules == NEW && stranded.contains(key)) {
+            entries.put(
+                (int) key,
+                new LaggingSwitch(
+                    key,
+                    "",
+                    "not connected",
+                    List.of(),
+                    0,
+                    false,
+                    false,
+                    List.of(),
+                    Condition.DOUBTFUL,
+                    Contact.LOST,
+                    0,
+                    0));
+          } else if (theirs != rules) {
             entries.put(
                 (int) key,
                 new LaggingSwitch(
                     key, "", reason, List.of(), 0, false, true, List.of(), Condition.MENDING));
           }
         });
-    return new Release(rules, Set.of("of-" + rules), true, true, true, entries);
+    long head = rules == NEW ? Math.min(group, deafAfter) : group;
+    return new Release(rules, Set.of("of-" + rules), true, true, head == group, head, entries);
   }
 
   private Scene scene() {
+    List<Release> all = running.stream().map(this::release).toList();
+    Set<Integer> fit = new HashSet<>(running);
+    fit.removeIf(rules -> !Soundness.fit(release(rules), rollout, all));
+    List<Word> words = othersAnswer ? List.of(new Word(running, fit, null, null)) : List.of();
     return new Scene(
-        now / SECOND,
-        running.stream().map(this::release).toList(),
+        group,
+        all.stream().filter(it -> !missed.contains(it.rules())).toList(),
+        new Poll(3, words, words),
         ("of-" + mapped)::equals,
         switches,
         networks,
@@ -117,6 +155,7 @@ class PilotTest {
         pilot.forget();
       } else {
         rollout = pilot.review(rollout, scene(), now);
+        group += pilot.wantsGroup(scene()) ? 1 : 0;
       }
       if (rollout != null
           && rollout.phase() == Phase.FORWARD
@@ -133,6 +172,7 @@ class PilotTest {
         && running.contains(rollout.rulesFor(key))
         && !refusing.contains(key)
         && !stuck.contains(key)
+        && !(stranded.contains(key) && rollout.rulesFor(key) == NEW)
         && !away.contains(key);
   }
 
@@ -158,7 +198,7 @@ class PilotTest {
     IntStream.range(0, 30).forEach(dark::add);
     troubles.put(30, "does not answer");
     gateways(31, 59);
-    run(1);
+    run(2);
     assertThat(waves).containsExactly(Set.of(32, 33, 34, 35, 36));
   }
 
@@ -255,7 +295,7 @@ class PilotTest {
   void nextSkipsOneWaitHoweverOftenItIsSentButNoGateway() {
     gateways(10, 11);
     stuck.add(10);
-    run(1);
+    run(2);
     for (int i = 0; i < 3; i++) {
       rollout = Pilot.next(rollout, 1, scene());
       run(0.4);
@@ -265,7 +305,7 @@ class PilotTest {
     run(SETTLE);
     assertThat(waves).hasSize(2);
     stuck.clear();
-    run(0.4);
+    run(1);
     assertThat(waves).hasSize(3);
   }
 
@@ -292,7 +332,7 @@ class PilotTest {
 
   @Test
   void anOldTierThatIsStoppedEarlyLeavesNoSwitchUnserved() {
-    run(1);
+    run(2);
     running.remove(OLD);
     run(4);
     assertThat(onNewRules()).isEqualTo(5);
@@ -302,7 +342,7 @@ class PilotTest {
 
   @Test
   void rulesThatHaveGoneBackDoNotComeAgainByThemselvesButLaterOnesDo() {
-    run(1);
+    run(2);
     rollout = Pilot.back(rollout, scene());
     run(1);
     running.remove(OLD);
@@ -333,7 +373,7 @@ class PilotTest {
 
   @Test
   void aRepeatedRequestToBeginAgainDoesNotHurryTheFirstWave() {
-    run(1);
+    run(2);
     rollout = Pilot.back(rollout, scene());
     int shown = RolloutStatus.of(rollout, scene()).wave();
     for (int i = 0; i < 3; i++) {
@@ -356,12 +396,115 @@ class PilotTest {
   }
 
   @Test
-  void aRolloutThatNobodyRemembersGoesOnFromWhatTheSwitchesHold() {
+  void aRolloutThatNobodyRemembersWaitsForAnOperatorAndThenGoesOnFromWhatTheSwitchesHold() {
     beginOnRelease070();
     run(1.5 * SETTLE);
     rollout = null;
     pilot = new Pilot(SETTLE * SECOND);
-    run(1);
+    run(5 * SETTLE);
+    assertThat(rollout.phase()).isEqualTo(Phase.HALTED);
+    assertThat(onNewRules()).isEqualTo(20);
+    rollout = Pilot.next(rollout, null, scene());
     assertThat(rollout.moved()).hasSize(24).containsAll(waves.get(1));
+  }
+
+  @Test
+  void aTierThatOnlyThisMemberMissesIsNotGone() {
+    run(2);
+    missed.add(OLD);
+    run(SETTLE - 2);
+    assertThat(onNewRules()).isEqualTo(5);
+    missed.clear();
+    missed.add(NEW);
+    run(5 * SETTLE);
+    assertThat(rollout.phase()).isEqualTo(Phase.FORWARD);
+  }
+
+  @Test
+  void noRolloutIsSkippedSinceThisMemberMissesTheOldTier() {
+    missed.add(OLD);
+    run(5 * SETTLE);
+    assertThat(rollout).isNull();
+  }
+
+  @Test
+  void noTierIsGoneWhileMostMembersAreSilent() {
+    run(2);
+    running.remove(OLD);
+    othersAnswer = false;
+    run(SETTLE - 2);
+    assertThat(onNewRules()).isEqualTo(5);
+  }
+
+  @Test
+  void aNewTierThatHearsNoGroupPassesNoWaveOfAQuietCluster() {
+    run(2);
+    deafAfter = group;
+    run(2 * SETTLE);
+    assertThat(waves).hasSize(1);
+    assertThat(rollout.phase()).isEqualTo(Phase.BACK);
+  }
+
+  @Test
+  void aNewTierThatStopsHearingGroupsAfterTheLastWaveLosesItsSwitches() {
+    run(5 * SETTLE);
+    deafAfter = group++;
+    run(6);
+    assertThat(onNewRules()).isZero();
+  }
+
+  @Test
+  void oneSwitchThatOnlyTheOldTierReachesTakesAllWavesBack() {
+    run(2 * SETTLE - 1);
+    stranded.add(19);
+    run(6);
+    assertThat(waves).hasSize(2);
+    assertThat(rollout.reason()).isEqualTo("the new tier cannot reach hv-19");
+  }
+
+  @Test
+  void switchesThatTheNewTierRedialsInTurnStopNothing() {
+    run(3.5 * SETTLE);
+    for (int key = 0; key < 10; key++) {
+      stranded.add(key);
+      run(2);
+      stranded.clear();
+    }
+    assertThat(rollout.phase()).isEqualTo(Phase.DONE);
+  }
+
+  @Test
+  void besideRelease070ANewTierThatDiesHaltsTheWaves() {
+    beginOnRelease070();
+    run(2);
+    running.remove(NEW);
+    run(6);
+    running.add(NEW);
+    run(5 * SETTLE);
+    assertThat(rollout.phase()).isEqualTo(Phase.HALTED);
+    assertThat(onNewRules()).isEqualTo(5);
+  }
+
+  @Test
+  void aHaltOutlastsTheOldTierAndItsMap() {
+    beginOnRelease070();
+    run(2);
+    rollout = Pilot.back(rollout, scene());
+    running.remove(mapped);
+    mapped = NEW;
+    run(5 * SETTLE);
+    assertThat(onNewRules()).isEqualTo(5);
+    rollout = Pilot.next(rollout, null, scene());
+    run(7);
+    assertThat(onNewRules()).isEqualTo(60);
+  }
+
+  @Test
+  void aHaltOutranksTheStepsThatAnotherMemberTookMeanwhile() {
+    beginOnRelease070();
+    run(2);
+    Rollout halt = Pilot.back(rollout, scene());
+    run(5 * SETTLE);
+    assertThat(halt.newerThan(rollout)).isTrue();
   }
 }

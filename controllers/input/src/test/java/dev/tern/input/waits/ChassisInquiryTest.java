@@ -52,7 +52,7 @@ class ChassisInquiryTest {
           (member, since) ->
               Optional.ofNullable(notes.get(member))
                   .filter(_ -> toldNanos >= since)
-                  .map(Hearing::toNote),
+                  .map(it -> it.toNote(new byte[0])),
           world.host("input-0").newLoop("installs"),
           () -> List.of("input-0", "input-1", "input-2"));
 

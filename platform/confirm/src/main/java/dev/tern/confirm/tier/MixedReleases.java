@@ -8,7 +8,6 @@ import dev.tern.node.map.Rollout;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ public final class MixedReleases {
   private final Tiers tiers;
   private volatile @Nullable Rollout rollout;
   private volatile boolean inTouch;
-  private volatile Consumer<Rollout> listener = _ -> {};
+  private volatile @Nullable Rollout taken;
   private long ticks;
   private long joined;
   private long joinedOnLive;
@@ -43,9 +42,9 @@ public final class MixedReleases {
     this.inTouch = inTouch;
   }
 
-  /** Has the listener told, on the loop, of each rollout that a chassis node has taken. */
-  public void onTaken(Consumer<Rollout> listener) {
-    this.listener = listener;
+  /** The newest that a chassis node has passed on. Any thread may call this. */
+  public @Nullable Rollout taken() {
+    return taken;
   }
 
   @Nullable Rollout rollout() {
@@ -57,7 +56,9 @@ public final class MixedReleases {
   }
 
   void taken(Rollout theirs) {
-    listener.accept(theirs);
+    if (theirs.newerThan(taken)) {
+      taken = theirs;
+    }
   }
 
   /** The release that is to have the switch ranks highest, and else the newest. */
@@ -135,7 +136,26 @@ public final class MixedReleases {
         tiers.all().flatMap(Tiers::heard).anyMatch(ours),
         inEachShard(works),
         inEachShard(works.and(voice -> tiers.current(voice.view()))),
+        confirmed(ours),
         entries);
+  }
+
+  private long confirmed(Predicate<Voice> ours) {
+    return tiers.each().stream()
+        .mapToLong(
+            tier ->
+                tier.shards.stream()
+                    .mapToLong(
+                        each ->
+                            each.valid.stream()
+                                .filter(ours)
+                                .mapToLong(voice -> voice.view().promptFrontier())
+                                .max()
+                                .orElse(0))
+                    .min()
+                    .orElse(0))
+        .max()
+        .orElse(0);
   }
 
   private static void addEntries(List<Voice> twins, Int2ObjectMap<LaggingSwitch> entries) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest {@link Rollout} that a chassis node has heard of. It passes that on to the input
- * controllers, which have no other way to share one that the log cannot take yet.
+ * controllers, which may have lost it, as by a restore.
  */
 public final class RolloutOrders {
   /** Two tiers that went by different orders for long would pass a switch to and fro. */

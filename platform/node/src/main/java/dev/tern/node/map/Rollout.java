@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param began the log's last group at its start, or more if an earlier one had that
- * @param step rises by one with each change
+ * @param step rises with each change
  * @param from the rules version that the switches had
  * @param to the rules version that they are to get
  * @param moved the keys of the switches of all waves so far
@@ -78,10 +78,34 @@ public record Rollout(
     }
   }
 
-  private static final Comparator<Rollout> AGE =
-      Comparator.comparingLong(Rollout::began)
-          .thenComparingInt(Rollout::step)
-          .thenComparing(Rollout::phase);
+  /**
+   * Its place in the order of all rollouts.
+   *
+   * @param choice tells apart the waves that two members have planned from the same step
+   */
+  public record Age(long began, int step, Phase phase, int choice) {
+    private static final Comparator<Age> ORDER =
+        Comparator.comparingLong(Age::began)
+            .thenComparingInt(Age::step)
+            .thenComparing(Age::phase)
+            .thenComparingInt(Age::choice);
+
+    public boolean after(Age other) {
+      return ORDER.compare(this, other) > 0;
+    }
+
+    public void write(ByteBuf out) {
+      Wire.writeString(out.writeLong(began).writeInt(step), phase.name());
+      out.writeInt(choice);
+    }
+
+    public static Age read(ByteBuf in) {
+      return new Age(in.readLong(), in.readInt(), Phase.valueOf(Wire.readString(in)), in.readInt());
+    }
+  }
+
+  /** A stop outranks the steps that another member takes before it hears of that. */
+  private static final int STEPS_OF_A_STOP = 10_000;
 
   public Rollout {
     moved = Set.copyOf(moved);
@@ -110,7 +134,12 @@ public record Rollout(
   }
 
   public boolean newerThan(@Nullable Rollout other) {
-    return other == null || AGE.compare(this, other) > 0;
+    return other == null || (!equals(other) && age().after(other.age()));
+  }
+
+  public Age age() {
+    var choice = List.of(moved, wave.switches, wave.troubled, wave.serving, wave.hurried, reason);
+    return new Age(began, step, phase, choice.hashCode());
   }
 
   /** Goes on to a wave, after these switches. */
@@ -135,9 +164,10 @@ public record Rollout(
 
   /** Goes back, or halts if it cannot. */
   public Rollout stop(String why) {
+    int next = step + STEPS_OF_A_STOP;
     return reversible()
-        ? new Rollout(began, step + 1, from, to, Phase.BACK, Set.of(), emptiedWave(), why)
-        : new Rollout(began, step + 1, from, to, Phase.HALTED, moved, wave, why);
+        ? new Rollout(began, next, from, to, Phase.BACK, Set.of(), emptiedWave(), why)
+        : new Rollout(began, next, from, to, Phase.HALTED, moved, wave, why);
   }
 
   private Wave emptiedWave() {
