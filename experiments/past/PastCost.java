@@ -6,6 +6,8 @@ import dev.tern.config.command.Command;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Rewind;
+import dev.tern.config.store.WayBack;
+import dev.tern.input.trail.PastSearch;
 import dev.tern.input.trail.PastTrail;
 import dev.tern.node.Tuning;
 import java.lang.management.ManagementFactory;
@@ -35,6 +37,7 @@ void main(String[] args) throws Exception {
   }
   Path folder = Path.of(args[0]);
   var trail = new PastTrail(folder, Tuning.DEFAULTS, () -> 0, () -> 0);
+  var freely = new PastSearch.Pace(() -> {}, _ -> {});
   Catalog first = machine.catalog();
   for (int round = 1; round <= 4; round++) {
     long applying = 0;
@@ -53,13 +56,11 @@ void main(String[] args) throws Exception {
       }
       machine.apply(0, List.of(new Command.Settle(machine.position().group(), List.of()).encode()));
       writing -= cpu.getCurrentThreadCpuTime();
-      trail.search(() -> false);
+      trail.search(freely);
       writing += cpu.getCurrentThreadCpuTime();
     }
     long reading = -cpu.getCurrentThreadCpuTime();
-    var rewind = new Rewind(machine.catalog());
-    trail.search(() -> false).undo(rewind, first.position().group(), 0);
-    trail.search(() -> false).undo(rewind, first.position().group(), rewind.tenantCalled("t7"));
+    new WayBack(trail.search(freely), machine.catalog(), first.position().group(), "t7", null);
     reading += cpu.getCurrentThreadCpuTime();
     long leaping = -cpu.getCurrentThreadCpuTime();
     Rewind.between(first, machine.catalog(), _ -> {});

@@ -120,7 +120,7 @@ final class OpenGroup implements Transaction.Effects {
     transaction.forEachRoundEnded(this::renewTenures);
     // A kept answer is read with the retry's operations, and those of a revert are others.
     return logged != null && logged.reverting != null
-        ? answers.getLast().withoutResources()
+        ? answers.getLast().withoutResources().naming(logged.reverting.notRestored())
         : answers.getLast();
   }
 

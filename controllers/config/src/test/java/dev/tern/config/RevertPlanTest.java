@@ -1,34 +1,25 @@
 package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tern.config.change.RevertPlan;
 import dev.tern.config.command.Caller;
 import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
-import dev.tern.config.command.Group;
 import dev.tern.config.command.Result;
-import dev.tern.config.command.Reverting;
-import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Access;
 import dev.tern.config.store.Catalog;
-import dev.tern.config.store.Former;
-import dev.tern.config.store.Rewind;
+import dev.tern.config.store.WayBack;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
-import dev.tern.node.ArrayBuf;
 import dev.tern.node.Json;
-import dev.tern.node.Wire;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,9 +37,8 @@ class RevertPlanTest {
           .split(" ");
 
   private Driver driver = Driver.withWayOut();
-  private final TreeMap<Long, List<Former>> formers = new TreeMap<>();
+  private Reverts reverts = new Reverts(driver);
   private long start;
-  private int earlierKey;
 
   @BeforeEach
   void furnish() {
@@ -60,16 +50,7 @@ class RevertPlanTest {
   }
 
   private Result apply(Command command) {
-    Result result = driver.apply(command);
-    Group group = driver.lastGroup;
-    if (group != null) {
-      formers.put(
-          group.position().group(),
-          group.formers().stream()
-              .map(it -> Former.read(ArrayBuf.of(Wire.toBytes(it::write)), it.owner()))
-              .toList());
-    }
-    return result;
+    return reverts.apply(command);
   }
 
   private void change(Caller caller, String... ops) {
@@ -81,50 +62,34 @@ class RevertPlanTest {
     change(Caller.OPERATOR, ops);
   }
 
-  private void undo(Rewind rewind, long group, int owner) {
-    since(rewind, group, owner).forEach(rewind::undo);
-  }
-
-  private Stream<Former> since(Rewind rewind, long group, int owner) {
-    return formers
-        .subMap(group, false, rewind.now().position().group(), true)
-        .reversed()
-        .values()
-        .stream()
-        .flatMap(some -> some.reversed().stream())
-        .filter(former -> former.owner() == owner);
-  }
-
-  private Rewind rewind(long group, String tenant) {
-    var rewind = new Rewind(driver.catalog());
-    undo(rewind, group, Resource.SYSTEM_TENANT);
-    rewind
-        .heirsCalled(tenant, null)
-        .forEach(heir -> since(rewind, group, heir).forEach(rewind::note));
-    undo(rewind, group, rewind.tenantCalled(tenant));
-    return rewind;
-  }
-
-  private RevertPlan plan(Caller caller, Rewind rewind, long group, String tenant, boolean keep) {
-    Catalog then = rewind.catalog(group, rewind.tenantCalled(tenant));
-    Resource old = then.find(ResourceName.ofTenant(tenant));
-    earlierKey = old.key();
-    return new RevertPlan(rewind, then, old, driver.machine.accessOf(caller), keep);
-  }
-
-  private Command.Revert command(Caller caller, String tenant, RevertPlan plan, String key) {
-    return new Command.Revert(
-        new Reverting(tenant, earlierKey, 7, driver.catalog().stampOf(tenant)),
-        new Command.Submit(caller, new Change(plan.ops(), key)));
-  }
-
   private Command.Revert revert(Caller caller, boolean keep, String key) {
-    return command(caller, "acme", plan(caller, rewind(start, "acme"), start, "acme", keep), key);
+    return reverts.plan(caller, reverts.wayTo(start, "acme"), "acme", keep, key);
   }
 
   private Result revert(Caller caller) {
     driver.settle();
-    return apply(revert(caller, false, null));
+    try {
+      return apply(revert(caller, false, null));
+    } catch (Refusal refusal) {
+      return new Result.Refused(refusal.problem());
+    }
+  }
+
+  /** Saves it, and gives the names of what it has not restored. */
+  private List<String> notRestoredBy(Caller caller) {
+    return Driver.accepted(revert(caller)).notRestored().stream()
+        .map(each -> each.target().name())
+        .toList();
+  }
+
+  private void beginHere() {
+    start = driver.machine.position().group();
+  }
+
+  private void whileAway(Runnable changes) {
+    Catalog before = driver.catalog();
+    changes.run();
+    reverts.past.leap(before, driver.catalog());
   }
 
   private static Map<ResourceName, JsonNode> shown(
@@ -149,6 +114,7 @@ class RevertPlanTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void everyEarlierStateIsRecalledAndComesBack(long seed) {
     driver = new Driver();
+    reverts = new Reverts(driver);
     var changes = new DenseChanges(seed);
     var random = new SplittableRandom(seed);
     List<Catalog> states = new ArrayList<>();
@@ -164,41 +130,41 @@ class RevertPlanTest {
       if (step % 3 != 0 || tenant == null) {
         continue;
       }
-      Rewind rewind = rewind(group, name);
-      var leap = new Rewind(driver.catalog());
-      Rewind.between(real, driver.catalog(), leap::undo);
-      var older = new Rewind(states.get((states.lastIndexOf(real) + states.size()) / 2));
-      var inTwo = new Rewind(driver.catalog());
-      for (int owner : List.of(Resource.SYSTEM_TENANT, tenant.key())) {
-        undo(older, group, owner);
-        undo(inTwo, older.now().position().group(), owner);
-      }
-      inTwo.undo(older.undone());
-      for (Rewind each : List.of(rewind, leap, inTwo)) {
-        assertThat(shown(each.catalog(group, tenant.key()), name)).isEqualTo(shown(real, name));
-        assertThat(shown(each.catalog(group, 0), "")).isEqualTo(shown(real, ""));
+      var leap = new RecordedPast();
+      leap.leap(real, driver.catalog());
+      Catalog halfway = states.get((states.lastIndexOf(real) + states.size()) / 2);
+      for (String whose : List.of(name, "")) {
+        var older = new WayBack(reverts.past, halfway, group, whose, null);
+        for (WayBack each :
+            List.of(
+                reverts.wayTo(group, whose),
+                new WayBack(leap, driver.catalog(), group, whose, null),
+                new WayBack(reverts.past, driver.catalog(), group, whose, older.kept()))) {
+          assertThat(shown(each.then(), whose)).isEqualTo(shown(real, whose));
+        }
       }
       try {
-        RevertPlan plan = plan(Caller.OPERATOR, rewind, group, name, false);
-        assertThat(plan(Caller.OPERATOR, inTwo, group, name, false).ops()).isEqualTo(plan.ops());
-        Command.Revert command = command(Caller.OPERATOR, name, plan, null);
+        Command.Revert command =
+            reverts.plan(Caller.OPERATOR, reverts.wayTo(group, name), name, false, null);
+        var older = new WayBack(reverts.past, halfway, group, name, null);
+        var _ = older.guests(false);
+        var inTwo = new WayBack(reverts.past, driver.catalog(), group, name, older.kept());
+        assertThat(reverts.plan(Caller.OPERATOR, inTwo, name, false, null)).isEqualTo(command);
         JsonNode listed = Json.MAPPER.readTree(command.submit().change().toJson()).get("ops");
         Driver replaying = driver.copy();
-        if (apply(command) instanceof Result.Refused(Problem problem)) {
-
-          assertThat(problem.detail())
-              .containsPattern("is taken by|its quota|external_network|port .* still refers to it");
-          continue;
-        }
+        Driver.accepted(apply(command));
         replaying.machine.replay(List.of(new Change(OperationParser.operations(listed), null)));
         assertThat(shown(replaying.catalog(), name)).isEqualTo(shown(driver.catalog(), name));
-        if (plan.shortfalls().isEmpty()) {
+        if (command.reverting().notRestored().isEmpty()) {
           assertThat(shown(driver.catalog(), name, NOT_RESTORED))
               .isEqualTo(shown(real, name, NOT_RESTORED));
           reverted++;
         }
       } catch (Refusal refusal) {
-        assertThat(refusal).hasMessageContaining("another has its name");
+        assertThat(refusal)
+            .message()
+            .containsPattern(
+                "another has its name|is taken by|its quota|external_network|ask another");
       }
     }
     assertThat(reverted).isGreaterThan(100);
@@ -353,19 +319,233 @@ class RevertPlanTest {
   @Test
   void aLaterTenantOfTheNameLosesNothing() {
     change("delete tenant acme {cascade: true}", "put tenant acme", "put network acme/own");
-    assertThatThrownBy(() -> revert(Caller.OPERATOR)).hasMessageContaining("another has its name");
+    assertThat(Driver.refused(revert(Caller.OPERATOR))).contains("another has its name");
   }
 
   @Test
   void aDeletionThatWasSkippedMayHideALock() {
-    Catalog before = driver.catalog();
-    change("patch port acme/vm {locked: true}");
-    change("delete tenant acme {cascade: true}");
-    var leap = new Rewind(driver.catalog());
-    Rewind.between(before, driver.catalog(), leap::undo);
+    whileAway(
+        () -> {
+          change("patch port acme/vm {locked: true}");
+          change("delete tenant acme {cascade: true}");
+        });
+    assertThat(Driver.refused(revert(Caller.OPERATOR))).startsWith("410");
+  }
 
-    assertThatThrownBy(() -> plan(Caller.OPERATOR, leap, start, "acme", false))
-        .hasMessageContaining("ask another");
+  @ParameterizedTest
+  @ValueSource(strings = {"port acme/vm", "tenant acme {cascade: true}"})
+  void soMayWhatCameAndWentWhileAMemberWasAway(String what) {
+    change("delete floating_ip acme/f");
+    beginHere();
+    Caller caller = what.startsWith("port") ? ACME : Caller.OPERATOR;
+    change(caller, "delete " + what);
+    whileAway(
+        () -> {
+          Driver.accepted(revert(Caller.OPERATOR));
+          change("patch port acme/vm {locked: true, enabled: false}");
+          change("delete " + what);
+        });
+    assertThat(Driver.refused(revert(caller))).startsWith("410");
+  }
+
+  @Test
+  void aLeapBeforeTheDeletionHidesNothing() {
+    whileAway(() -> change("patch port acme/vm {locked: true}"));
+    change("delete tenant acme {cascade: true}");
+    assertThat(notRestoredBy(Caller.OPERATOR)).containsExactly("vm");
+  }
+
+  @Test
+  void aTenantThatWasPutBackUnseenIsNotCalledAStranger() {
+    change("delete tenant acme {cascade: true}");
+    whileAway(() -> Driver.accepted(revert(Caller.OPERATOR)));
+    change("put network acme/mistake");
+    assertThat(Driver.refused(revert(Caller.OPERATOR))).startsWith("410");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norAreTwoThatCameOfOne(boolean related) {
+    change("delete tenant acme {cascade: true}");
+    if (related) {
+      Driver.accepted(revert(Caller.OPERATOR));
+    } else {
+      change("put tenant acme");
+    }
+    change("put network acme/own");
+    long between = driver.machine.position().group();
+    change("delete tenant acme {cascade: true}");
+    Driver.accepted(revert(Caller.OPERATOR));
+    start = between;
+
+    if (related) {
+      Driver.accepted(revert(Caller.OPERATOR));
+    } else {
+      assertThat(Driver.refused(revert(Caller.OPERATOR))).contains("another has its name");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNamesakeLiftsNoLockOrLimit(boolean deletedAgain) {
+    String id = driver.field("port acme/vm", "iface_id");
+    change("delete floating_ip acme/f", "delete port acme/vm");
+    Driver.accepted(revert(Caller.OPERATOR));
+    change("patch port acme/vm {locked: true, enabled: false, limits: {egress_kbps: 80}}");
+    change("delete floating_ip acme/f", "delete port acme/vm");
+    change(ACME, "put port acme/vm {subnet: 'web'}");
+    if (deletedAgain) {
+      change(ACME, "delete port acme/vm");
+    }
+
+    assertThat(notRestoredBy(Caller.OPERATOR)).containsExactly("vm");
+
+    assertThat(driver.get("port acme/vm").toString())
+        .contains(id, "\"locked\":true", "\"enabled\":false", "\"egress_kbps\":80");
+    change("patch port acme/vm {locked: false, limits: null}");
+    assertThat(notRestoredBy(Caller.OPERATOR)).isEmpty();
+  }
+
+  @Test
+  void aGuestKeepsTheLimitsThatItHadUnderAnotherName() {
+    String id = driver.field("port acme/vm", "iface_id");
+    change("delete floating_ip acme/f", "delete port acme/vm");
+    change(
+        "put port acme/slow {subnet: 'web', limits: {egress_kbps: 8}, iface_id: '%s'}"
+            .formatted(id));
+
+    assertThat(notRestoredBy(Caller.OPERATOR)).containsExactly("vm");
+
+    assertThat(driver.get("port acme/vm").toString()).contains(id, "\"egress_kbps\":8");
+  }
+
+  @Test
+  void aTenantsOwnNamesakeGivesWayToItsGuest() {
+    var before = shown(driver.catalog(), "acme", "revision", "ofport");
+    change(ACME, "delete floating_ip acme/f", "delete port acme/vm");
+    change(ACME, "put port acme/vm {subnet: 'web'}");
+
+    assertThat(notRestoredBy(ACME)).isEmpty();
+
+    assertThat(shown(driver.catalog(), "acme", "revision", "ofport")).isEqualTo(before);
+  }
+
+  @Test
+  void aTenantTakesNoInterfaceThatHasBeenAnothers() {
+    String id = driver.field("port acme/vm", "iface_id");
+    change(ACME, "delete floating_ip acme/f", "delete port acme/vm");
+    change("put port bolt/next {subnet: 'web', switch: 'hv-2', iface_id: '%s'}".formatted(id));
+    change("delete port bolt/next");
+
+    assertThat(notRestoredBy(ACME)).containsExactly("vm");
+
+    assertThat(driver.get("port acme/vm").has("switch")).isFalse();
+  }
+
+  @Test
+  void aGuestGetsNoEarlierInstancesMetadata() {
+    change("patch port acme/vm {instance_id: 'first', project_id: 'one'}");
+    beginHere();
+    change("patch port acme/vm {instance_id: 'second', project_id: 'two', labels: null}");
+
+    assertThat(notRestoredBy(Caller.OPERATOR)).containsExactly("vm");
+
+    assertThat(driver.get("port acme/vm").toString()).contains("second", "two", "shop");
+  }
+
+  @Test
+  void aKeptPlacementIsWhereTheGuestWasLast() {
+    change("delete tenant acme {cascade: true}");
+    Driver.accepted(revert(Caller.OPERATOR));
+    change("patch port acme/vm {switch: 'hv-1'}");
+    change("delete tenant acme {cascade: true}");
+    driver.settle();
+
+    Driver.accepted(apply(revert(Caller.OPERATOR, true, null)));
+
+    assertThat(driver.field("port acme/vm", "switch")).isEqualTo("hv-1");
+  }
+
+  @Test
+  void aLockedPortKeepsWhatItNeedsAndTheRestComesBack() {
+    change("put port acme/db {subnet: 'web', ip: '10.0.0.99'}");
+    beginHere();
+    change(
+        "delete floating_ip acme/f",
+        "delete port acme/db",
+        "put security_group acme/open",
+        "put network acme/new",
+        "put subnet acme/sub {network: 'new', cidr: '10.1.0.0/24'}",
+        "put port acme/rogue {subnet: 'sub', security_groups: ['open'], locked: true}");
+    driver.settle();
+    change("put port acme/thief {subnet: 'web', ip: '10.0.0.99', locked: true}");
+
+    assertThat(notRestoredBy(Caller.OPERATOR))
+        .containsExactlyInAnyOrder("rogue", "open", "sub", "new", "thief", "db");
+
+    assertThat(driver.field("floating_ip acme/f", "port")).isEqualTo("vm");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"label", "mtu", "made anew", "mac"})
+  void aProviderNetworkBlocksNoRevert(String since) {
+    change(
+        "put external_network rack {cidr: '198.18.0.0/24', switches: ['hv-1']}",
+        "put network acme/lab {external_network: 'rack'}",
+        "put subnet acme/lab {network: 'lab', cidr: '198.18.0.0/24'}",
+        "put port acme/db {subnet: 'lab', switch: 'hv-2'}",
+        "put port acme/odd {subnet: 'lab', mac: '0c:00:00:00:00:01'}");
+    beginHere();
+    String ip = driver.field("port acme/db", "ip");
+    change(ACME, "delete port acme/db");
+    switch (since) {
+      case "label" -> change(ACME, "patch network acme/lab {labels: {team: 'db'}}");
+      case "mtu" -> change("patch external_network rack {mtu: 1400}");
+      case "mac" -> change(ACME, "delete port acme/odd");
+      default -> change(ACME, "delete network acme/lab", "put network acme/lab");
+    }
+
+    assertThat(notRestoredBy(since.equals("made anew") ? Caller.OPERATOR : ACME))
+        .isEqualTo(since.equals("mac") ? List.of("odd") : List.of());
+
+    assertThat(driver.field("port acme/db", "ip")).isEqualTo(ip);
+    assertThat(driver.field("network acme/lab", "external_network")).isEqualTo("rack");
+  }
+
+  @Test
+  void aFloatingIpGoesBackToAPortWithNoWayOut() {
+    change("patch subnet acme/web {router: null}");
+    beginHere();
+    change("patch floating_ip acme/f {port: null}");
+
+    assertThat(notRestoredBy(ACME)).isEmpty();
+
+    assertThat(driver.field("floating_ip acme/f", "port")).isEqualTo("vm");
+  }
+
+  @Test
+  void aRetryNamesWhatTheFirstTryDidNotRestore() {
+    change("patch port acme/vm {locked: true}");
+    Result.Accepted first = Driver.accepted(apply(revert(ACME, false, "key")));
+    change("patch port acme/vm {locked: false}");
+    driver.reload();
+
+    assertThat(first.notRestored()).hasSize(1);
+    assertThat(apply(revert(ACME, false, "key"))).isEqualTo(first);
+  }
+
+  @Test
+  void whatCameAndWentTakesNoMemory() {
+    change(ACME, "delete floating_ip acme/f", "delete port acme/vm");
+    for (int i = 0; i < 2000; i++) {
+      change("put port acme/job-" + i + " {subnet: 'web', switch: 'hv-1', labels: {a: 'b'}}");
+      change(ACME, "delete port acme/job-" + i);
+      driver.settle();
+    }
+
+    assertThat(notRestoredBy(ACME)).isEmpty();
+
+    assertThat(reverts.past.mostHeld).isBetween(1000L, 20_000L);
   }
 
   @ParameterizedTest
@@ -378,18 +558,14 @@ class RevertPlanTest {
       })
   void aChangeAfterThePlanLeavesTheKeyForAnotherPlan(String between) {
     change("patch port acme/vm {labels: null}");
-    Rewind first = rewind(start, "acme");
-    Command.Revert overtaken = revert(ACME, false, "key");
+    WayBack first = reverts.wayTo(start, "acme");
+    Command.Revert overtaken = reverts.plan(ACME, first, "acme", false, "key");
     change(between);
     assertThat(Driver.refused(apply(overtaken))).startsWith("503");
 
-    var second = new Rewind(driver.catalog());
-    undo(second, first.now().position().group(), Resource.SYSTEM_TENANT);
-    undo(second, first.now().position().group(), driver.key("tenant acme"));
-    second.undo(first.undone());
-    RevertPlan plan = plan(ACME, second, start, "acme", false);
-    assertThat(plan.ops()).isEqualTo(revert(ACME, false, "key").submit().change().ops());
-    Command.Revert again = command(ACME, "acme", plan, "key");
+    var second = new WayBack(reverts.past, driver.catalog(), start, "acme", first.kept());
+    Command.Revert again = reverts.plan(ACME, second, "acme", false, "key");
+    assertThat(again).isEqualTo(revert(ACME, false, "key"));
     change("put network bolt/elsewhere");
     Result saved = Driver.accepted(apply(again));
 

@@ -10,6 +10,7 @@ import dev.tern.input.health.Monitor;
 import dev.tern.input.health.PeerStatus;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.http.OpenRequests;
+import dev.tern.input.http.PastSearches;
 import dev.tern.input.http.Routes;
 import dev.tern.input.http.StartupQueue;
 import dev.tern.input.http.Workers;
@@ -64,7 +65,7 @@ final class ApiStage {
             applied.timeline,
             workers);
     changes.addTo(routes);
-    var past = new PastStates(configuration, applied.past, workers);
+    var past = new PastStates(configuration, applied.past, new PastSearches());
     new RevertRoutes(changes, past).addTo(routes);
     new ResourceRoutes(configuration, past, installs, ports, workers).addTo(routes);
     new GroupRoutes(configuration, history, waits, workers).addTo(routes);

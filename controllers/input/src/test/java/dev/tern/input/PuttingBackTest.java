@@ -121,6 +121,45 @@ class PuttingBackTest {
   }
 
   @Test
+  void aRetryNamesTheSameAsNotRestoredAndARefusalIsKept() {
+    long group = furnish("kept", 1);
+    CheckedApi own = operator.as(operator.issueToken("kept"));
+    operator.send("DELETE", "/v1/tenants/kept/ports/p0", "").ok();
+    String stamp = revert(own, "kept", group + "&dry_run").ok().get("stamp").asString();
+    for (int i = 0; i < 2; i++) {
+      Reply reply = revert(own, "kept", group + "&if_stamp=" + stamp, "Idempotency-Key", "k");
+      assertThat(strings(reply.ok().get("not_restored"), "/name")).containsExactly("p0");
+    }
+    revert(own, "kept", group + "&if_stamp=" + stamp, "Idempotency-Key", "late").expect(412);
+    revert(own, "kept", group, "Idempotency-Key", "late").expect(409);
+  }
+
+  @Test
+  void aBodyIsRefusedAndSavesNothing() {
+    long group = furnish("bodied", 1);
+    operator.change("", put("port", "bodied/new", "'subnet': 'web'")).ok();
+    String path = "/v1/tenants/bodied/revert?to=" + group;
+    for (String body : List.of("dry_run=true", "{'dry_run': true}")) {
+      operator.send("POST", path, body).expect(400);
+    }
+    assertThat(ports(operator, "bodied", "")).hasSize(2);
+    operator.send("POST", path, "{ }").ok();
+  }
+
+  /** No chassis controller runs here, so nothing is known of the switch's guests. */
+  @Test
+  void aRevertSparesTheGuestsThatAPlainChangeDoes() {
+    long group = furnish("unheard", 1);
+    operator.change("", put("port", "unheard/new", "'subnet': 'web', 'switch': 'hidden'")).ok();
+    operator.send("DELETE", "/v1/tenants/unheard/ports/new?spare_running", "").expect(409);
+
+    revert(operator, "unheard", group + "&spare_running", "Idempotency-Key", "s").expect(409);
+
+    assertThat(ports(operator, "unheard", "")).hasSize(2);
+    revert(operator, "unheard", group, "Idempotency-Key", "s").ok();
+  }
+
+  @Test
   void whatIsSavedBeforeARevertIsUndoneThoughItCameWhileThatWasWorkedOut() {
     long group = furnish("busy", 1);
     for (int round = 0; round < 40; round++) {

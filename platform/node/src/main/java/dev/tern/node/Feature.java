@@ -108,7 +108,10 @@ public enum Feature {
   REVERTS(FeatureLevel.STEADY),
   RULE_LIMIT_FOR_EACH_SWITCH(FeatureLevel.STEADY),
   SPREAD_PREFIX_STAND_INS(FeatureLevel.STEADY),
-  TENURE_ROUNDS(FeatureLevel.STEADY);
+  TENURE_ROUNDS(FeatureLevel.STEADY),
+
+  EXISTING_FLOATING_IPS_PUT_BACK(FeatureLevel.STRICT),
+  KEPT_SHORTFALLS(FeatureLevel.STRICT);
 
   private final int since;
 

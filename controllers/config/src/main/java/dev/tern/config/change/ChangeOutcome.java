@@ -5,6 +5,7 @@ import dev.tern.config.command.Altered.Step;
 import dev.tern.config.command.AnswerSpace;
 import dev.tern.config.command.Answers;
 import dev.tern.config.command.Result;
+import dev.tern.config.command.Shortfall;
 import dev.tern.config.field.Fields;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
@@ -152,13 +153,14 @@ public final class ChangeOutcome {
   }
 
   /** Call before the notes are saved. */
-  void checkRoom(AnswerSpace room, List<Operation> ops) {
+  void checkRoom(AnswerSpace room, List<Operation> ops, List<Shortfall> notRestored) {
     if (state.levels.has(Feature.ANSWER_ROOM_BY_SIZE)) {
       room.check(
           ops,
           answer(
-              draft ->
-                  new Views(store).fields(Objects.requireNonNull(draft.after), Notes.of(draft))),
+                  draft ->
+                      new Views(store).fields(Objects.requireNonNull(draft.after), Notes.of(draft)))
+              .naming(notRestored),
           drafts.all().stream().anyMatch(draft -> Revocations.takesAway(draft, store))
               || (room.takesRepeat() && mayRepeatARevocation(ops)));
     } else if (!OlderRevocations.pass(

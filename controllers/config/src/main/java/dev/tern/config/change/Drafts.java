@@ -293,7 +293,7 @@ public final class Drafts {
     draft.writtenBy = index;
     draft.blame = index;
     draft.revised = true;
-    draft.putBack = draft.before == null && putsBack(op);
+    draft.putBack = (draft.before == null || overwritesFloatingIp(op)) && putsBack(op);
     if (!op.avoid().isEmpty()) {
       draft.avoided = draft.avoided == null ? new ArrayList<>() : draft.avoided;
       draft.avoided.addAll(op.avoid());
@@ -326,6 +326,13 @@ public final class Drafts {
     }
     ResourceName tenant = ResourceName.ofTenant(op.target().tenant());
     return op.readAt() != 0 || (store.find(tenant) == null && state.deletions.anySince(tenant, 0));
+  }
+
+  /** A revert, or an export that is to overwrite, may point it at a port with no way out. */
+  private boolean overwritesFloatingIp(Operation op) {
+    return op.readAt() == Operation.ANY_READ
+        && op.target().kind() == Kind.FLOATING_IP
+        && Feature.EXISTING_FLOATING_IPS_PUT_BACK.at(level);
   }
 
   private void checkRevision(Operation op, Draft draft) {

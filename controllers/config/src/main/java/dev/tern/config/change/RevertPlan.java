@@ -1,15 +1,17 @@
 package dev.tern.config.change;
 
+import dev.tern.config.command.Shortfall;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.Limits;
+import dev.tern.config.field.Problem;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.field.Resources;
 import dev.tern.config.schema.Access;
-import dev.tern.config.schema.Claim;
 import dev.tern.config.schema.ExternalNetworkSchema;
+import dev.tern.config.schema.NetworkSchema;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Operation.Verb;
 import dev.tern.config.schema.PortSchema;
@@ -18,282 +20,316 @@ import dev.tern.config.schema.TenantSchema;
 import dev.tern.config.schema.Views;
 import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Former;
-import dev.tern.config.store.Rewind;
+import dev.tern.config.store.WayBack;
 import dev.tern.model.Kind;
+import dev.tern.model.Network;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The operations that put a tenant back as it was. What operators have imposed since stays: its
- * quota and share, and its ports' locks and limits. What has been deleted comes back with those
- * that it had last.
+ * quota and share, and its guests' locks and limits. Whatever cannot come back beside those, or
+ * needs more than the caller may do, is left as it is and named.
  */
 public final class RevertPlan {
-  /** A resource that will not be as it was. */
-  public record Shortfall(ResourceName target, String cause) {}
+  static final String RESTRAINED = "its quota, lock or limits stay as an operator left them";
+
+  /** They are kept with the answer. Further ones are only counted. */
+  private static final int MOST_NAMED = 10_000;
+
+  /** Each finds one resource to leave. After the last, its refusal stands. */
+  private static final int MOST_TRIALS = 100;
+
+  private static final Set<Code> OF_ONE_RESOURCE =
+      Set.of(Code.INVALID, Code.FORBIDDEN, Code.NOT_FOUND, Code.CONFLICT, Code.IN_USE);
 
   private static final List<Field<?>> TENANTS_RESTRAINTS =
       List.of(TenantSchema.QUOTA, TenantSchema.SHARE);
-  private static final List<Field<?>> PORTS_RESTRAINTS =
-      List.of(PortSchema.LOCKED, PortSchema.LIMITS);
 
   /** Tern sets these as a migration ends. */
   private static final List<Field<?>> RELAYS =
       List.of(PortSchema.MIGRATED_FROM, PortSchema.EARLIER_SOURCES);
 
-  private static final List<Field<?>> PLACEMENT =
-      Schema.of(Kind.PORT).fields.members().stream().filter(field -> field.operatorsOnly).toList();
-
-  /** Stands for a name whose resource has been deleted. */
-  private static final String GONE = "";
-
-  private final Rewind rewind;
+  private final WayBack way;
   private final Catalog now;
   private final Catalog then;
-  private final Access access;
-  private final boolean keepsPlacement;
-  private final List<Operation> ops = new ArrayList<>();
-  private final List<Shortfall> shortfalls = new ArrayList<>();
-  private final Set<Claim> ofports = new HashSet<>();
+  private final ResourceName tenant;
+  private final PortReturns ports;
+  private final Map<ResourceName, List<Operation>> steps = new LinkedHashMap<>();
+  private final Map<ResourceName, String> causes = new LinkedHashMap<>();
+
+  /** For each name, the resources that referred to it then. It is filled on demand. */
+  private final Map<ResourceName, List<ResourceName>> referrers = new HashMap<>();
+
+  private int count;
 
   /**
    * Works it out, or throws a {@link Refusal}.
    *
-   * @param tenant as {@code then} has it
+   * @param old the tenant, as the earlier state has it
    * @param keepsPlacement whether each port stays where it is, or was last. A tenant's always do
    */
-  public RevertPlan(
-      Rewind rewind, Catalog then, Resource tenant, Access access, boolean keepsPlacement) {
-    this.rewind = rewind;
-    this.now = rewind.now();
-    this.then = then;
-    this.access = access;
-    this.keepsPlacement = keepsPlacement || !access.isOperator();
-    ResourceName name = ResourceName.ofTenant(tenant.name());
-    Resource present = now.find(name);
-    then.resourcesOf(tenant.key()).forEach(this::putBack);
-    if (present == null) {
-      readmit(tenant);
-    } else {
-      now.resourcesOf(present.key()).reversed().forEach(this::deleteIfNew);
-    }
-    if (present != null && !rewind.continues(present, tenant) && !ops.isEmpty()) {
+  public RevertPlan(WayBack way, Resource old, Access access, boolean keepsPlacement) {
+    this.way = way;
+    now = way.now();
+    then = way.then();
+    tenant = ResourceName.ofTenant(old.name());
+    Resource present = now.find(tenant);
+    if (present != null && !way.isContinuedBy(present)) {
       throw new Refusal(
           Code.CONFLICT,
-          name + " was deleted since, and another has its name now; delete that one first");
+          tenant + " was deleted since, and another has its name now; delete that one first");
     }
-    if (ops.size() > Limits.OPERATIONS_PER_CHANGE) {
-      throw new Refusal(
-          Code.TOO_LARGE,
-          "%d resources differ, and a change takes at most %d; export them with 'tern get --at', and apply that with --overwrite"
-              .formatted(ops.size(), Limits.OPERATIONS_PER_CHANGE));
+    ports = new PortReturns(way, access.isOperator(), keepsPlacement, this::note);
+    then.resourcesOf(old.key()).forEach(this::putBack);
+    if (present == null) {
+      readmit(old);
+    } else {
+      List<Resource> newer =
+          now.resourcesOf(present.key()).reversed().stream()
+              .filter(each -> then.find(now.nameOf(each)) == null)
+              .toList();
+      newer.forEach(each -> add(delete(now.nameOf(each))));
+      newer.stream()
+          .filter(each -> now.notes(each).getOr(PortSchema.LOCKED, false))
+          .forEach(
+              each -> leave(now.nameOf(each), "an operator has locked it, so it is not deleted"));
     }
-    if (ops.isEmpty()) {
-      // It gives the caller a group to wait for.
-      ops.add(new Operation(Verb.PATCH, name, Operation.ANY_REVISION, 0, false, Fields.EMPTY));
+    if (count > Limits.OPERATIONS_PER_CHANGE) {
+      throw tooLarge(
+          "%d resources differ, and a change takes at most %d"
+              .formatted(count, Limits.OPERATIONS_PER_CHANGE));
     }
   }
 
-  /** There is at least one. */
+  /** The refusal of a revert that no one change can hold. */
+  public static Refusal tooLarge(String cause) {
+    return new Refusal(
+        Code.TOO_LARGE,
+        cause + "; export the tenant with 'tern get --at', and apply that with --overwrite");
+  }
+
+  /** There is at least one, which gives the caller a group to wait for. */
   public List<Operation> ops() {
-    return ops;
+    return steps.isEmpty()
+        ? List.of(new Operation(Verb.PATCH, tenant, Operation.ANY_REVISION, 0, false, Fields.EMPTY))
+        : steps.values().stream().flatMap(List::stream).toList();
   }
 
   public List<Shortfall> shortfalls() {
-    return shortfalls;
+    Stream<Shortfall> named =
+        causes.entrySet().stream()
+            .limit(MOST_NAMED)
+            .map(each -> new Shortfall(each.getKey(), each.getValue()));
+    int more = causes.size() - MOST_NAMED;
+    return Stream.concat(
+            named,
+            more > 0
+                ? Stream.of(new Shortfall(tenant, "nor are " + more + " more of its resources"))
+                : Stream.empty())
+        .toList();
+  }
+
+  /**
+   * Leaves out what the state machine would refuse of single resources, so that the rest comes
+   * back. It alone knows all its rules, so it is asked.
+   *
+   * @param trial throws the {@link Refusal} that these operations would get
+   * @throws Refusal for the revert as a whole
+   */
+  public void fit(Consumer<List<Operation>> trial) {
+    for (int trials = 1; ; trials++) {
+      List<Operation> ops = ops();
+      try {
+        trial.accept(ops);
+        return;
+      } catch (Refusal refusal) {
+        Problem problem = refusal.problem();
+        if (trials == MOST_TRIALS
+            || problem.op() == Problem.NO_OP
+            || !mayLeave(ops.get(problem.op()).target(), problem)) {
+          throw refusal;
+        }
+        leave(ops.get(problem.op()).target(), problem.reason());
+      }
+    }
+  }
+
+  /** What has gone wrong outside the tenant can be mended there, and the revert be sent again. */
+  private boolean mayLeave(ResourceName name, Problem problem) {
+    if (!name.kind().inTenant() || !OF_ONE_RESOURCE.contains(problem.code())) {
+      return false;
+    }
+    return problem.code() == Code.FORBIDDEN
+        || !(NetworkSchema.EXTERNAL_NETWORK.name().equals(problem.field())
+            || hasPassedToAnother(name));
+  }
+
+  private boolean hasPassedToAnother(ResourceName name) {
+    Resource old = then.find(name);
+    Resource own = now.find(tenant);
+    return old != null
+        && Schema.of(old.kind()).claimsOf(old, then).stream()
+            .filter(claim -> claim.unique() != PortSchema.OFPORTS)
+            .filter(claim -> claim.unique() != PortSchema.SEATS)
+            .flatMap(claim -> Stream.ofNullable(now.owner(claim)))
+            .anyMatch(
+                owner -> owner.kind().inTenant() && (own == null || owner.tenant() != own.key()));
+  }
+
+  /** What it refers to stays with it. What would refer to it stays, if it cannot serve for that. */
+  private void leave(ResourceName first, String cause) {
+    var next = new ArrayDeque<>(List.of(new Shortfall(first, cause)));
+    Set<ResourceName> seen = new HashSet<>();
+    while (!next.isEmpty()) {
+      Shortfall left = next.remove();
+      ResourceName name = left.target();
+      if (!seen.add(name)) {
+        continue;
+      }
+      List<Operation> dropped = steps.remove(name);
+      if (dropped != null) {
+        count -= dropped.size();
+        causes.put(name, left.cause());
+      }
+      Resource present = now.find(name);
+      if (present == null || isOnAnotherSegment(present, then.find(name))) {
+        referrersOf(name).forEach(each -> next.add(new Shortfall(each, "it needs " + name)));
+      }
+      if (present != null && dropped != null) {
+        referents(present, now).stream()
+            .filter(each -> each.kind().inTenant() && then.find(each) == null)
+            .forEach(each -> next.add(new Shortfall(each, name + " still refers to it")));
+      }
+    }
+  }
+
+  /** The addresses that a tenant chose for a network of its own must not get onto a segment. */
+  private boolean isOnAnotherSegment(Resource present, @Nullable Resource old) {
+    return old != null && segmentUnder(present, now) != segmentUnder(old, then);
+  }
+
+  private static int segmentUnder(Resource resource, Catalog among) {
+    return switch (resource) {
+      case Subnet subnet -> segmentUnder(among.get(Kind.NETWORK, subnet.network()), among);
+      case Network network when network.segment() != null -> network.segment().externalNetwork();
+      default -> Resource.NO_KEY;
+    };
+  }
+
+  private List<ResourceName> referrersOf(ResourceName name) {
+    if (referrers.isEmpty()) {
+      for (Resource old : then.resourcesOf(Objects.requireNonNull(then.find(tenant)).key())) {
+        for (ResourceName referent : referents(old, then)) {
+          referrers.computeIfAbsent(referent, _ -> new ArrayList<>()).add(then.nameOf(old));
+        }
+      }
+    }
+    return referrers.getOrDefault(name, List.of());
+  }
+
+  private static List<ResourceName> referents(Resource resource, Catalog among) {
+    List<ResourceName> names = new ArrayList<>();
+    Schema.of(resource.kind())
+        .findReferences(
+            resource,
+            (kind, key) ->
+                Stream.ofNullable(among.find(kind, key)).map(among::nameOf).forEach(names::add));
+    return names;
+  }
+
+  private void note(ResourceName name, String cause) {
+    causes.merge(name, cause, (first, second) -> first + "; " + second);
+  }
+
+  private void add(Operation op) {
+    count++;
+    steps.merge(
+        op.target(), List.of(op), (first, next) -> List.of(first.getFirst(), next.getFirst()));
+  }
+
+  private static Operation delete(ResourceName name) {
+    return new Operation(Verb.DELETE, name, Operation.ANY_REVISION, 0, false, Fields.EMPTY);
   }
 
   private void putBack(Resource old) {
     ResourceName name = then.nameOf(old);
     Resource present = now.find(name);
+    if (old.equals(present) && then.notes(old).equals(now.notes(old))) {
+      return;
+    }
     Fields has = present == null ? Fields.EMPTY : writable(present, now, now.notes(present));
     Fields wanted = writable(old, then, then.notes(old));
-    if (old.kind() == Kind.TENANT || old.kind() == Kind.PORT) {
-      Fields latest = present == null ? lastFields(rewind.lastOf(old), name) : has;
-      Fields restrained =
-          restrained(wanted, present == null ? lastRestraints(old, name, latest) : has, old.kind());
-      if (!restrained.equals(wanted)) {
-        shortfalls.add(
-            new Shortfall(name, "its quota, lock or limits stay as an operator left them"));
+    if (old instanceof Port port) {
+      wanted = ports.fieldsOf(name, port, wanted, has);
+    } else if (old.kind() == Kind.TENANT) {
+      wanted = restrained(wanted, present == null ? lastOfTenant() : has);
+    } else if (old.kind() == Kind.NETWORK && present != null) {
+      Field<String> segment = NetworkSchema.EXTERNAL_NETWORK;
+      if (wanted.sameIn(has, segment)) {
+        // Only an operator may name it, and it is kept if left out.
+        wanted = wanted.with(segment, null);
+        has = has.with(segment, null);
+      } else {
+        add(delete(name));
+        present = null;
+        has = Fields.EMPTY;
       }
-      wanted = old instanceof Port port ? placed(name, port, restrained, latest) : restrained;
     }
     if (present == null || !wanted.equals(has)) {
-      ops.add(
-          new Operation(
-              Verb.PUT,
-              name,
-              Operation.ANY_REVISION,
-              Operation.ANY_READ,
-              false,
-              wanted.inPlaceOf(has)));
+      Fields fields = wanted.inPlaceOf(has);
+      add(new Operation(Verb.PUT, name, Operation.ANY_REVISION, Operation.ANY_READ, false, fields));
     }
   }
 
-  private void deleteIfNew(Resource present) {
-    ResourceName name = now.nameOf(present);
-    if (then.find(name) != null) {
-      return;
+  private Fields lastOfTenant() {
+    Former last = way.lastOfTenant();
+    return writable(Objects.requireNonNull(last.resource()), now, last.notes());
+  }
+
+  private Fields restrained(Fields was, Fields latest) {
+    Fields fields = PortReturns.taking(TENANTS_RESTRAINTS, latest, was);
+    if (!fields.equals(was)) {
+      note(tenant, RESTRAINED);
     }
-    if (now.notes(present).getOr(PortSchema.LOCKED, false)) {
-      shortfalls.add(new Shortfall(name, "an operator has locked it, so it is not deleted"));
-    } else {
-      ops.add(new Operation(Verb.DELETE, name, Operation.ANY_REVISION, 0, false, Fields.EMPTY));
-    }
+    return fields;
   }
 
   /** A tenant's deletion takes it off the external networks that name their tenants. */
-  private void readmit(Resource tenant) {
-    for (Resource old : then.all(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK).toList()) {
-      Resource network = now.find(Kind.EXTERNAL_NETWORK, old.key());
+  private void readmit(Resource old) {
+    for (Resource was : then.all(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK).toList()) {
+      Resource network = now.find(Kind.EXTERNAL_NETWORK, was.key());
       Field<List<String>> field = ExternalNetworkSchema.TENANTS;
       List<String> names = network == null ? null : new Views(now).fields(network).get(field);
-      if (network != null && names != null && names(old, tenant)) {
-        List<String> more = Stream.concat(names.stream(), Stream.of(tenant.name())).toList();
-        ops.add(
-            new Operation(
-                Verb.PATCH,
-                now.nameOf(network),
-                network.revision(),
-                0,
-                false,
-                Fields.EMPTY.with(field, more)));
+      if (network != null && names != null && referents(was, then).contains(tenant)) {
+        List<String> more = Stream.concat(names.stream(), Stream.of(old.name())).toList();
+        Fields fields = Fields.EMPTY.with(field, more);
+        add(new Operation(Verb.PATCH, now.nameOf(network), network.revision(), 0, false, fields));
       }
     }
   }
 
-  private static boolean names(Resource network, Resource tenant) {
-    Set<Integer> keys = new HashSet<>();
-    Schema.of(network.kind())
-        .findReferences(
-            network,
-            (kind, key) -> {
-              if (kind == Kind.TENANT) {
-                keys.add(key);
-              }
-            });
-    return keys.contains(tenant.key());
-  }
-
-  private static Fields writable(Resource resource, Resources among, Fields notes) {
+  /** Its fields without those that Tern works out, such as the mtu of a provider network. */
+  static Fields writable(Resource resource, Resources among, Fields notes) {
     Fields fields = new Views(among).fields(resource, notes);
     for (Field<?> field : Schema.of(resource.kind()).fields.members()) {
       fields = field.readOnly || RELAYS.contains(field) ? fields.with(field, null) : fields;
     }
-    return fields;
-  }
-
-  /**
-   * What was put back may have been restrained, and deleted again. A port's own restraints count
-   * too, since the later one of its name may be any that the tenant has made.
-   */
-  private Fields lastRestraints(Resource old, ResourceName name, Fields own) {
-    Fields later = lastFields(rewind.lastInPlaceOf(old), name);
-    if (old.kind() == Kind.TENANT) {
-      return later;
-    }
-    Fields locked = later.getOr(PortSchema.LOCKED, false) ? later : own;
-    return taking(
-        List.of(PortSchema.LIMITS), later.get(PortSchema.LIMITS) == null ? own : later, locked);
-  }
-
-  /** How a resource was when it was deleted, with today's names for what it refers to. */
-  private Fields lastFields(@Nullable Former deletion, ResourceName name) {
-    Former last = Objects.requireNonNull(deletion);
-    if (last.writer() == Former.Writer.UNSEEN) {
-      throw new Refusal(
-          Code.GONE, "this input controller was away when " + name + " was deleted; ask another");
-    }
-    var stillThere =
-        new Resources() {
-          @Override
-          public Resource get(Kind kind, int key) {
-            return now.get(kind, key);
-          }
-
-          @Override
-          public String name(Kind kind, int key) {
-            return now.find(kind, key) == null ? GONE : now.name(kind, key);
-          }
-        };
-    return writable(Objects.requireNonNull(last.resource()), stillThere, last.notes());
-  }
-
-  private static Fields restrained(Fields wanted, Fields latest, Kind kind) {
-    Fields fields =
-        taking(kind == Kind.PORT ? PORTS_RESTRAINTS : TENANTS_RESTRAINTS, latest, wanted);
-    return latest.getOr(PortSchema.LOCKED, false) && !latest.getOr(PortSchema.ENABLED, true)
-        ? fields.with(PortSchema.ENABLED, false)
+    return resource instanceof Network network && network.segment() != null
+        ? fields.with(NetworkSchema.MTU, null)
         : fields;
-  }
-
-  private Fields placed(ResourceName name, Port old, Fields wanted, Fields latest) {
-    Resource present = now.find(name);
-    Fields place = keepsPlacement ? latest : wanted;
-    if (present == null && !access.isOperator() && !mayPlugAgain(old)) {
-      place = Fields.EMPTY;
-      if (wanted.get(PortSchema.SWITCH) != null) {
-        shortfalls.add(new Shortfall(name, "only an operator can bind it again"));
-      }
-    } else if (isGone(place.get(PortSchema.SWITCH))) {
-      shortfalls.add(new Shortfall(name, "its switch has been deleted"));
-      place =
-          present != null
-              ? latest
-              : taking(List.of(PortSchema.SWITCH, PortSchema.OFPORT), Fields.EMPTY, place);
-    }
-    Fields fields = taking(PLACEMENT, place, wanted);
-    // A migration is the hypervisors' doing: an old one is over, and a present one goes on.
-    String destination = latest.get(PortSchema.MIGRATING_TO);
-    boolean stays =
-        fields.get(PortSchema.SWITCH) != null && fields.sameIn(latest, PortSchema.SWITCH);
-    fields =
-        fields.with(PortSchema.MIGRATING_TO, stays && !isGone(destination) ? destination : null);
-    return hasItsOfport(fields, present)
-        ? fields
-        : fields.with(
-            PortSchema.OFPORT, present != null && stays ? latest.get(PortSchema.OFPORT) : null);
-  }
-
-  /** A tenant undoes only its own delete, and takes no interface from a later port. */
-  private boolean mayPlugAgain(Port old) {
-    Former last = Objects.requireNonNull(rewind.lastOf(old));
-    return last.writer() == Former.Writer.TENANT
-        && last.resource() instanceof Port port
-        && port.ifaceId() != null
-        && !rewind.passedOn(port)
-        && now.portsWithId(port.ifaceId()).isEmpty();
-  }
-
-  private boolean isGone(@Nullable String switchName) {
-    return switchName != null && now.find(ResourceName.ofSwitch(switchName)) == null;
-  }
-
-  /** No guest knows its ofport, so one that another port has taken is no reason to refuse. */
-  private boolean hasItsOfport(Fields port, @Nullable Resource present) {
-    String switchName = port.get(PortSchema.SWITCH);
-    Integer ofport = port.get(PortSchema.OFPORT);
-    if (switchName == null || ofport == null) {
-      return true;
-    }
-    Resource node = Objects.requireNonNull(now.find(ResourceName.ofSwitch(switchName)));
-    Claim claim = PortSchema.OFPORTS.claim(node.key(), ofport);
-    Resource owner = now.owner(claim);
-    return (owner == null || owner.equals(present)) && ofports.add(claim);
-  }
-
-  private static Fields taking(List<Field<?>> some, Fields from, Fields into) {
-    Fields fields = into;
-    for (Field<?> field : some) {
-      fields = fields.with(field, null).orFrom(from, field);
-    }
-    return fields;
   }
 }

@@ -5,6 +5,7 @@ import dev.tern.config.command.Cost;
 import dev.tern.config.command.Levels;
 import dev.tern.config.command.Result;
 import dev.tern.config.command.Reverting;
+import dev.tern.config.command.Shortfall;
 import dev.tern.config.command.Spared;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
@@ -65,6 +66,8 @@ public final class Transaction {
   /** The key that the tenant had in the state to which it is reverted. */
   private int putBack = Resource.NO_KEY;
 
+  private List<Shortfall> notRestored = List.of();
+
   /** Which running guests it may not cut off, or null if it need spare none. */
   public @Nullable Spared sparing;
 
@@ -101,6 +104,7 @@ public final class Transaction {
     reverting.check(store);
     drafts.planned = true;
     putBack = reverting.earlierKey();
+    notRestored = reverting.notRestored();
   }
 
   /**
@@ -142,7 +146,7 @@ public final class Transaction {
         new GuestCutoffs(state, drafts, sparing, null).refuseAny();
       }
       if (room.isLimited()) {
-        outcome().checkRoom(room, ops);
+        outcome().checkRoom(room, ops, notRestored);
       }
       if (levels.has(Feature.WORK_BY_SWITCH)) {
         rewrites.countFew(revision, tab.watched());

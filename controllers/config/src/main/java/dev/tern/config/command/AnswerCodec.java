@@ -31,11 +31,18 @@ final class AnswerCodec {
   private static final int EFFECTIVE = 5;
   private static final int REVOKING = 6;
 
+  /** An accepted answer follows, and then what its revert has not restored. */
+  private static final int NAMING = 7;
+
   private AnswerCodec() {}
 
   /** It leaves resources out once it is past so many bytes. What it then wrote cannot be read. */
   static void write(ByteBuf out, List<Operation> ops, Result result, long mostBytes) {
     switch (result) {
+      case Result.Accepted accepted when !accepted.notRestored().isEmpty() -> {
+        write(out.writeByte(NAMING), ops, accepted.naming(List.of()), mostBytes);
+        Wire.writeList(out, accepted.notRestored(), Shortfall::write);
+      }
       case Result.Accepted accepted ->
           writeAccepted(out.writeByte(typeOf(accepted)), ops, accepted, mostBytes);
       case Result.Refused(Problem problem) -> writeProblem(out.writeByte(REFUSED), problem);
@@ -71,6 +78,7 @@ final class AnswerCodec {
       case REFUSED -> new Result.Refused(readProblem(in));
       case DONE -> new Result.Done();
       case GRANTED -> new Result.Granted(Grant.read(in));
+      case NAMING -> ((Result.Accepted) read(in, ops)).naming(Wire.readList(in, Shortfall::read));
       case EFFECTIVE -> readAccepted(in, ops).asEffective(false);
       case REVOKING -> readAccepted(in, ops).asEffective(true);
       default -> readAccepted(in, ops);
@@ -81,6 +89,9 @@ final class AnswerCodec {
   static long groupOf(ByteBuf in) {
     var _ = readLeftOut(in);
     int type = in.readByte();
+    if (type == NAMING) {
+      return groupOf(in);
+    }
     return type == ACCEPTED || type == EFFECTIVE || type == REVOKING ? Wire.readVarLong(in) : 0;
   }
 

@@ -28,7 +28,8 @@ public record AnswerSpace(long bytes, boolean takesRefusal, boolean takesLongRev
 
   /** Throws a {@link Refusal} unless a change with this answer may be saved. From level 7 on. */
   public void check(List<Operation> ops, Result.Accepted answer, boolean takesAway) {
-    if (takesAway && (takesLongRevocation || answer.resources().size() <= 1)) {
+    if (takesAway
+        && (takesLongRevocation || answer.resources().size() + answer.notRestored().size() <= 1)) {
       return;
     }
     if (Answers.isLonger(ops, answer, takesAway ? Answers.SHORT_BYTES : bytes)) {

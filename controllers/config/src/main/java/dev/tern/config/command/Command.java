@@ -60,11 +60,9 @@ public sealed interface Command {
 
   /** Applies a change that puts a tenant back. Its answer has no resources. */
   record Revert(Reverting reverting, Submit submit) implements Command {
-    static final byte TYPE = 96;
-
     @Override
     public void require(Levels levels) {
-      levels.require(FeatureLevel.STEADY);
+      levels.require(reverting.notRestored().isEmpty() ? FeatureLevel.STEADY : FeatureLevel.STRICT);
       submit.require(levels);
     }
   }
@@ -391,7 +389,7 @@ public sealed interface Command {
               out.writeBytes(submit.encode());
             }
             case Revert(Reverting reverting, Submit submit) -> {
-              reverting.write(out.writeByte(Revert.TYPE));
+              reverting.write(out);
               out.writeBytes(submit.encode());
             }
             case Sparing(Command change, boolean onlyEnabled) ->
@@ -506,7 +504,8 @@ public sealed interface Command {
       case ReportUp.TYPE -> new ReportUp(UpPorts.readSeats(in), in.readLong());
       case Conditional.TYPE ->
           new Conditional(Precondition.read(in), (Submit) decode(ByteBufUtil.getBytes(in)));
-      case Revert.TYPE -> new Revert(Reverting.read(in), (Submit) decode(ByteBufUtil.getBytes(in)));
+      case Reverting.TYPE, Reverting.NAMING_TYPE ->
+          new Revert(Reverting.read(type, in), (Submit) decode(ByteBufUtil.getBytes(in)));
       case Refuse.TYPE -> new Refuse(AnswerCodec.readProblem(in), decode(ByteBufUtil.getBytes(in)));
       default ->
           throw new ProtocolException(

@@ -68,7 +68,10 @@ public final class Logged {
         precondition == null
             ? 0
             : Digests.HASH.hashBytesToLong(bytes, from, in.readerIndex() - from);
-    reverting = bytes[from] == Command.Revert.TYPE ? Reverting.read(in.skipBytes(1)) : null;
+    reverting =
+        bytes[from] == Reverting.TYPE || bytes[from] == Reverting.NAMING_TYPE
+            ? Reverting.read(in.readByte(), in)
+            : null;
     Caller caller = Command.readSubmitter(in);
     changeFrom = in.readerIndex();
     List<Operation> ops = caller == null ? List.of() : Wire.readList(in, Operation::decode);

@@ -16,6 +16,7 @@ public sealed interface Result {
    *     datapaths that a move which it repeats has left
    * @param effective it is known to have changed something, and so is no repeat of an earlier one
    * @param revokes it is known to take access away, which answers say from level 8 on
+   * @param notRestored what a revert has left otherwise than it was
    */
   record Accepted(
       long group,
@@ -23,11 +24,12 @@ public sealed interface Result {
       List<Integer> tenants,
       List<Integer> switches,
       boolean effective,
-      boolean revokes)
+      boolean revokes,
+      List<Shortfall> notRestored)
       implements Result {
     public Accepted(
         long group, List<View> resources, List<Integer> tenants, List<Integer> switches) {
-      this(group, resources, tenants, switches, false, false);
+      this(group, resources, tenants, switches, false, false, List.of());
     }
 
     /** As the log keeps it at this level. */
@@ -38,11 +40,15 @@ public sealed interface Result {
     }
 
     public Accepted withoutResources() {
-      return new Accepted(group, List.of(), tenants, switches, effective, revokes);
+      return new Accepted(group, List.of(), tenants, switches, effective, revokes, notRestored);
+    }
+
+    public Accepted naming(List<Shortfall> shortfalls) {
+      return new Accepted(group, resources, tenants, switches, effective, revokes, shortfalls);
     }
 
     Accepted asEffective(boolean takesAway) {
-      return new Accepted(group, resources, tenants, switches, true, takesAway);
+      return new Accepted(group, resources, tenants, switches, true, takesAway, notRestored);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.store.Store;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 
 /**
  * Says that a change puts a tenant back. An input controller has worked its operations out, so they
@@ -13,8 +14,23 @@ import io.netty.buffer.ByteBuf;
  * @param earlierKey its key in the state that is put back
  * @param request a hash of what was asked. A retry has the same, though its operations differ
  * @param stamp the {@link Store#stampOf} the tenant, as they were worked out
+ * @param notRestored is kept with the answer
  */
-public record Reverting(String tenant, int earlierKey, long request, long stamp) {
+public record Reverting(
+    String tenant, int earlierKey, long request, long stamp, List<Shortfall> notRestored) {
+  static final byte TYPE = 96;
+
+  /** One with anything in {@link #notRestored}. */
+  static final byte NAMING_TYPE = 97;
+
+  public Reverting(String tenant, int earlierKey, long request, long stamp) {
+    this(tenant, earlierKey, request, stamp, List.of());
+  }
+
+  public Reverting naming(List<Shortfall> shortfalls) {
+    return new Reverting(tenant, earlierKey, request, stamp, shortfalls);
+  }
+
   /** Throws a {@link Refusal} if the tenant has changed since. */
   public void check(Store store) {
     if (store.stampOf(tenant) != stamp) {
@@ -23,12 +39,22 @@ public record Reverting(String tenant, int earlierKey, long request, long stamp)
     }
   }
 
+  /** It begins with the command's type. */
   void write(ByteBuf out) {
-    Wire.writeString(out, tenant);
+    Wire.writeString(out.writeByte(notRestored.isEmpty() ? TYPE : NAMING_TYPE), tenant);
     out.writeInt(earlierKey).writeLong(request).writeLong(stamp);
+    if (!notRestored.isEmpty()) {
+      Wire.writeList(out, notRestored, Shortfall::write);
+    }
   }
 
-  static Reverting read(ByteBuf in) {
-    return new Reverting(Wire.readString(in), in.readInt(), in.readLong(), in.readLong());
+  /** Reads what follows the type. */
+  static Reverting read(int type, ByteBuf in) {
+    return new Reverting(
+        Wire.readString(in),
+        in.readInt(),
+        in.readLong(),
+        in.readLong(),
+        type == TYPE ? List.of() : Wire.readList(in, Shortfall::read));
   }
 }

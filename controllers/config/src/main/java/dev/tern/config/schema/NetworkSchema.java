@@ -28,7 +28,7 @@ public final class NetworkSchema extends Schema<Network> {
           .about(
               "The largest IP packet. Guests learn it by DHCP. The underlay must carry 50 bytes more. A provider network has that of its segment.");
 
-  static final Field<String> EXTERNAL_NETWORK =
+  public static final Field<String> EXTERNAL_NETWORK =
       FIELDS
           .reference(
               1,

@@ -194,7 +194,7 @@ public final class PortSchema extends Schema<Port> {
           .operatorsOnly()
           .noColumn()
           .about("Whose metadata the port's guest gets from the compute service.");
-  static final Field<String> PROJECT_ID =
+  public static final Field<String> PROJECT_ID =
       FIELDS
           .value(22, "project_id", ValueType.FOREIGN_ID, port -> ifSet(port.instance().project()))
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
@@ -366,6 +366,16 @@ public final class PortSchema extends Schema<Port> {
         ? RateLimits.NONE
         : new RateLimits(
             given.getOr(EGRESS_KBPS, 0), given.getOr(INGRESS_KBPS, 0), given.getOr(EGRESS_KPPS, 0));
+  }
+
+  /** The limits that keep to both of these. */
+  public static Fields lowerOf(Fields one, Fields other) {
+    Fields lower = one;
+    for (Field<Integer> rate : List.of(EGRESS_KBPS, INGRESS_KBPS, EGRESS_KPPS)) {
+      Integer most = other.get(rate);
+      lower = most == null ? lower : lower.with(rate, Math.min(most, one.getOr(rate, most)));
+    }
+    return lower;
   }
 
   private static Field<Integer> rate(

@@ -3,8 +3,12 @@ package dev.tern.config.store;
 import dev.tern.config.field.Fields;
 import dev.tern.config.schema.Schema;
 import dev.tern.model.Kind;
+import dev.tern.model.LoadBalancer;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
+import dev.tern.model.Router;
+import dev.tern.model.SecurityGroup;
 import dev.tern.model.StoredId;
 import dev.tern.model.StoredIds;
 import dev.tern.node.Wire;
@@ -61,6 +65,21 @@ public record Former(
   public static Former absent(Resource created, Writer writer, int heirOf) {
     return new Former(
         created.kind(), ownerOf(created), created.key(), null, Fields.EMPTY, writer, heirOf);
+  }
+
+  /** About what it takes in memory once it has been read, with its place in a table. */
+  public long heapBytes() {
+    int entries =
+        switch (resource) {
+          case SecurityGroup group -> group.rules().size();
+          case Router router -> router.routes().size();
+          case LoadBalancer balancer -> balancer.members().size();
+          case Port port -> port.pairs().size();
+          case null, default -> 0;
+        };
+    return (resource == null ? 150 : 600 + 2L * resource.name().length())
+        + 150L * entries
+        + 2L * Notes.weight(kind, notes);
   }
 
   static int ownerOf(Resource resource) {

@@ -2,16 +2,15 @@ package dev.tern.config.store;
 
 import dev.tern.config.field.Fields;
 import dev.tern.model.Kind;
-import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.stream.Position;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,23 +21,11 @@ import org.jspecify.annotations.Nullable;
  * differs between the two states, and belongs to one thread at a time.
  */
 public final class Rewind {
-  /** What a finished one has undone, from that group back. It keeps no whole state in memory. */
-  public record Undone(
-      long group,
-      List<Former> formers,
-      Map<String, Integer> lastPlugged,
-      Map<Integer, Integer> forerunners,
-      Map<Integer, Heir> heirs,
-      Map<String, Former> latestPorts) {}
-
-  /**
-   * A tenant that a revert has made since.
-   *
-   * @param last null while it exists
-   */
-  public record Heir(String name, @Nullable Former last) {}
+  /** What a finished one has undone. */
+  public record Undone(Map<Long, Former> then, Map<Long, Former> last) {}
 
   private final Catalog now;
+  private final LongConsumer room;
 
   /** By {@link Store#id}, the earliest so far. */
   private final Map<Long, Former> then = new HashMap<>();
@@ -46,109 +33,52 @@ public final class Rewind {
   /** The same for what has been deleted, as it was when that happened. */
   private final Map<Long, Former> last = new HashMap<>();
 
-  /** For each interface id, the key of the latest port that had it on a switch. */
-  private final Map<String, Integer> lastPlugged = new HashMap<>();
-
-  /** For each tenant that a revert has made, the deleted one that it put back. */
-  private final Map<Integer, Integer> forerunners = new HashMap<>();
-
-  /** By key, the latest first. */
-  private final Map<Integer, Heir> heirs = new LinkedHashMap<>();
-
-  /** By name, what the latest write to a port of the tenant or its heirs replaced. */
-  private final Map<String, Former> latestPorts = new HashMap<>();
-
-  public Rewind(Catalog now) {
+  /**
+   * @param room is told of the bytes that it takes and gives up
+   */
+  public Rewind(Catalog now, LongConsumer room) {
     this.now = now;
-  }
-
-  public Catalog now() {
-    return now;
+    this.room = room;
   }
 
   public void undo(Former former) {
     long id = Store.id(former.kind(), former.key());
     Resource present = now.find(former.kind(), former.key());
-    boolean lives = present != null && Former.ownerOf(present) == former.owner();
-    if (former.resource() != null) {
-      then.put(id, former);
-      if (!lives) {
-        last.putIfAbsent(id, former);
-      }
+    boolean keyInUse = present != null && Former.ownerOf(present) == former.owner();
+    Former later = then.get(id);
+    if (former.resource() == null) {
+      set(id, keyInUse ? former : null, null);
     } else {
-      Former deletion = last.remove(id);
-      Resource made = deletion == null ? present : deletion.resource();
-      if (former.heirOf() != Resource.NO_KEY && made != null) {
-        heirs.putIfAbsent(former.key(), new Heir(made.name(), deletion));
-      }
-      then.compute(id, (_, _) -> lives ? former : null);
-    }
-    if (former.heirOf() != Resource.NO_KEY) {
-      forerunners.put(former.key(), former.heirOf());
-    }
-    if (former.resource() instanceof Port port && port.binding() != null) {
-      lastPlugged.putIfAbsent(port.ifaceId(), port.key());
-    }
-    note(former);
-  }
-
-  /** Takes the formers of each of {@link #heirsCalled} in turn, before the tenant's own. */
-  public void note(Former former) {
-    if (former.resource() instanceof Port port) {
-      latestPorts.putIfAbsent(port.name(), former);
+      boolean deleted = later == null ? !keyInUse : later.resource() == null;
+      set(id, former, deleted ? former : last.get(id));
     }
   }
 
-  /** The tenants that reverts have made under this name, the latest first. */
-  public List<Integer> heirsCalled(String name, @Nullable Undone earlier) {
-    return Stream.concat(Stream.of(heirs), Stream.ofNullable(earlier).map(Undone::heirs))
-        .flatMap(some -> some.entrySet().stream())
-        .filter(heir -> heir.getValue().name.equals(name))
-        .map(Map.Entry::getKey)
-        .toList();
+  private void set(long id, @Nullable Former earliest, @Nullable Former deletion) {
+    room.accept(bytesOf(earliest, deletion) - bytesOf(then.get(id), last.get(id)));
+    then.compute(id, (_, _) -> earliest);
+    last.compute(id, (_, _) -> deletion);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // One object takes its memory once.
+  private static long bytesOf(@Nullable Former one, @Nullable Former other) {
+    return (one == null ? 0 : one.heapBytes())
+        + (other == null || other == one ? 0 : other.heapBytes());
   }
 
   /** Goes on with one that began at the group which this has reached. */
   public void undo(Undone earlier) {
-    earlier.lastPlugged.forEach(lastPlugged::putIfAbsent);
-    forerunners.putAll(earlier.forerunners);
-    earlier.latestPorts.forEach(latestPorts::putIfAbsent);
-    earlier.formers.forEach(this::undo);
-    earlier.heirs.forEach(heirs::putIfAbsent);
+    earlier.then.values().forEach(this::undo);
+    earlier.last.forEach((id, deletion) -> set(id, then.get(id), deletion));
   }
 
   public Undone undone() {
-    var formers = Stream.concat(last.values().stream(), then.values().stream()).toList();
-    return new Undone(
-        now.position().group(), formers, lastPlugged, forerunners, heirs, latestPorts);
+    return new Undone(then, last);
   }
 
   /** How a resource of the earlier state was when it was deleted, or null if it still exists. */
   public @Nullable Former lastOf(Resource earlier) {
     return last.get(Store.id(earlier));
-  }
-
-  /** The same for the latest that has stood in its place, if nothing has its name now. */
-  public @Nullable Former lastInPlaceOf(Resource earlier) {
-    return earlier instanceof Port
-        ? latestPorts.get(earlier.name())
-        : heirs.values().stream()
-            .filter(heir -> heir.name.equals(earlier.name()))
-            .flatMap(heir -> Stream.ofNullable(heir.last))
-            .findFirst()
-            .orElse(lastOf(earlier));
-  }
-
-  /** Whether another of its tenant's ports has had a deleted port's interface since. */
-  public boolean passedOn(Port deleted) {
-    return lastPlugged.getOrDefault(deleted.ifaceId(), deleted.key()) != deleted.key();
-  }
-
-  /** Whether a tenant is the earlier one, or has come of it by reverts. */
-  public boolean continues(Resource tenant, Resource earlier) {
-    return Stream.iterate(tenant.key(), Objects::nonNull, forerunners::get)
-        .limit(1L + forerunners.size())
-        .anyMatch(key -> key == earlier.key());
   }
 
   /** The key that a tenant's name stood for, or {@link Resource#NO_KEY}. */
@@ -163,8 +93,10 @@ public final class Rewind {
   /**
    * The earlier state of one tenant, with the switches and external networks. For the system tenant
    * it has every tenant too, but nothing that they own.
+   *
+   * @param beforeEach runs before each resource is added
    */
-  public Catalog catalog(long group, int tenant) {
+  public Catalog catalog(long group, int tenant, Runnable beforeEach) {
     boolean system = tenant == Resource.SYSTEM_TENANT;
     var store = new Store();
     Stream.concat(
@@ -175,6 +107,7 @@ public final class Rewind {
         .forEach(
             each -> {
               Former former = then.get(Store.id(each));
+              beforeEach.run();
               store.add(each);
               store.noteTable.set(each, former == null ? now.notes(each) : former.notes());
             });

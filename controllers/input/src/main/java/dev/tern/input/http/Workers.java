@@ -27,7 +27,6 @@ public final class Workers implements AutoCloseable {
 
   private final FairPool bulk;
   private final FairPool compilers;
-  private final FairPool recalls;
 
   public Workers(Tuning tuning, IntUnaryOperator shares) {
     long rate = tuning.get(Tunable.TENANT_RATE);
@@ -35,7 +34,6 @@ public final class Workers implements AutoCloseable {
     long creditNanos = tuning.get(Tunable.TENANT_BURST) * 1_000_000_000 / rate;
     bulk = new FairPool("bulk", BULK_THREADS, share, creditNanos);
     compilers = new FairPool("compile", 2, share, creditNanos);
-    recalls = new FairPool("recall", 1, share, creditNanos);
   }
 
   /** For parsing, printing and encoding at length, on behalf of operators. */
@@ -82,13 +80,6 @@ public final class Workers implements AutoCloseable {
     return lane(compilers, call.access().key(), 1, call);
   }
 
-  /** For reading the past, which may take minutes. Tenants who do so hold up only each other. */
-  public Executor recall(Call call) {
-    return call.access().isOperator()
-        ? compiler(call)
-        : lane(recalls, call.access().key(), 1, call);
-  }
-
   /** Whether these are quicker to print on the connection's thread. */
   public static boolean few(List<View> resources) {
     int items = 0;
@@ -126,6 +117,5 @@ public final class Workers implements AutoCloseable {
   public void close() {
     bulk.close();
     compilers.close();
-    recalls.close();
   }
 }

@@ -15,6 +15,7 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
+import dev.tern.config.state.GroupTimes;
 import dev.tern.config.state.HistoryStarts;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.log.InstalledChanges;
@@ -78,6 +79,10 @@ public final class Configuration {
 
   public long historyBegan() {
     return machine.historyBegan();
+  }
+
+  public GroupTimes groupTimes() {
+    return machine.groupTimes();
   }
 
   public List<HistoryStarts.Start> historyStarts() {

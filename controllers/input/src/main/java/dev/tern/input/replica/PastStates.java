@@ -7,9 +7,10 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.config.state.HistoryOpening;
 import dev.tern.config.store.Catalog;
-import dev.tern.config.store.Rewind;
+import dev.tern.config.store.WayBack;
 import dev.tern.input.http.Call;
-import dev.tern.input.http.Workers;
+import dev.tern.input.http.PastSearches;
+import dev.tern.input.http.PastSearches.Search;
 import dev.tern.input.trail.Moment;
 import dev.tern.input.trail.PastSearch;
 import dev.tern.input.trail.PastTrail;
@@ -17,8 +18,10 @@ import dev.tern.model.Resource;
 import dev.tern.stream.Position;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,29 +30,30 @@ public final class PastStates {
   /** A caller's clock may be so far ahead. */
   private static final long SKEW_MILLIS = 5_000;
 
-  /** One tenant's earlier state, and the way to it from a later one. */
-  public record Recalled(Rewind rewind, Catalog then, int tenant) {}
+  private static final int MOST_KEPT = 64;
 
-  private record Kept(String name, Catalog then, int tenant, Rewind.Undone undone) {}
+  private record Sought(String tenant, long cluster, long group) {}
+
+  private record Kept(SoftReference<WayBack.Kept> way, long bytes) {}
 
   private interface Job<T> {
-    T run(PastSearch search, Catalog now) throws IOException;
+    T run(PastSearch search, Catalog now, long group, Search room);
   }
 
   private final Configuration configuration;
   private final PastTrail trail;
-  private final Workers workers;
+  private final PastSearches searches;
 
   /**
-   * The next page of a list wants the same. So does a revert after its diff, and the retry of one
-   * that took so long to work out that the log called it late.
+   * The latest last. The next page of a list wants the same. So does a revert after its diff, and
+   * the retry of one that was overtaken, or took so long to work out that the log called it late.
    */
-  private volatile SoftReference<Kept> last = new SoftReference<>(null);
+  private final SequencedMap<Sought, Kept> kept = new LinkedHashMap<>();
 
-  public PastStates(Configuration configuration, PastTrail trail, Workers workers) {
+  public PastStates(Configuration configuration, PastTrail trail, PastSearches searches) {
     this.configuration = configuration;
     this.trail = trail;
-    this.workers = workers;
+    this.searches = searches;
   }
 
   /** The moment that a parameter names, if the call has that. */
@@ -74,66 +78,74 @@ public final class PastStates {
       Call call, Moment moment, String tenant, Function<Catalog, T> query) {
     return withSearch(
         call,
-        (search, now) -> {
-          long group = groupOf(search, moment, now.position());
-          Kept kept = kept(now, group, tenant);
-          Catalog then = kept == null ? recall(search, now, group, tenant).then : kept.then;
-          checkOwn(call.access(), then, moment);
-          return query.apply(then);
+        moment,
+        (search, now, group, room) -> {
+          var sought = new Sought(tenant, now.position().cluster(), group);
+          WayBack.Kept way = kept(sought, now);
+          if (way == null) {
+            search.checkReaches(now.position(), group);
+            way = new WayBack(search, now, group, tenant, null).kept();
+            keep(sought, way, room.bytes());
+          }
+          checkOwn(call.access(), way.then(), moment);
+          return query.apply(way.then());
         });
   }
 
   /**
-   * Runs a job on a tenant's earlier state, on a worker.
-   *
-   * @param earlier what an earlier try had for that moment, so that only the groups since are read
+   * Runs a job on the way back to a tenant's earlier state, on a worker. The job is also given what
+   * to call between its long steps. Its result must not hold on to the way, which is not counted
+   * afterwards.
    */
   public <T> CompletableFuture<T> recall(
-      Call call,
-      Moment moment,
-      String tenant,
-      @Nullable Recalled earlier,
-      Function<Recalled, T> job) {
+      Call call, Moment moment, String tenant, BiFunction<WayBack, Runnable, T> job) {
     return withSearch(
         call,
-        (search, now) -> {
-          long group =
-              earlier == null
-                  ? groupOf(search, moment, now.position())
-                  : earlier.then.position().group();
-          Kept kept = earlier == null ? kept(now, group, tenant) : keep(tenant, earlier);
-          Recalled past =
-              kept == null ? recall(search, now, group, tenant) : catchUp(search, now, kept);
-          checkOwn(call.access(), past.then, moment);
-          return job.apply(past);
+        moment,
+        (search, now, group, room) -> {
+          var sought = new Sought(tenant, now.position().cluster(), group);
+          WayBack.Kept earlier = kept(sought, now);
+          if (earlier == null) {
+            search.checkReaches(now.position(), group);
+          }
+          var way = new WayBack(search, now, group, tenant, earlier);
+          try {
+            checkOwn(call.access(), way.then(), moment);
+            return job.apply(way, room::pause);
+          } finally {
+            keep(sought, way.kept(), room.bytes());
+          }
         });
   }
 
   /** The catalog is taken on the apply thread, so that the trail has been given all its groups. */
-  private <T> CompletableFuture<T> withSearch(Call call, Job<T> job) {
+  private <T> CompletableFuture<T> withSearch(Call call, Moment moment, Job<T> job) {
     return configuration
         .caughtUp(call)
-        .thenCompose(_ -> configuration.peek(ConfigMachine::catalog))
         .thenCompose(
-            now ->
-                Workers.ifWanted(
+            _ ->
+                searches.run(
                     call,
-                    workers.recall(call),
-                    () -> {
+                    room -> {
+                      Catalog now = configuration.peek(ConfigMachine::catalog).join();
                       if (configuration.accessOf(call.caller()) == null) {
                         throw Access.unknownToken();
                       }
-                      try {
-                        return job.run(trail.search(call.request().over()::isDone), now);
-                      } catch (IOException e) {
-                        throw new Refusal(
-                            Code.GONE, "this input controller cannot read its past; ask another");
-                      }
+                      PastSearch search = searchIn(room);
+                      return job.run(search, now, groupOf(search, moment, now.position()), room);
                     }));
   }
 
-  private long groupOf(PastSearch search, Moment moment, Position now) throws IOException {
-    long group = search.groupOf(moment, now);
+  private PastSearch searchIn(Search room) {
+    try {
+      return trail.search(new PastSearch.Pace(room::pause, room::hold));
+    } catch (IOException _) {
+      throw PastSearch.unreadable();
+    }
+  }
+
+  private long groupOf(PastSearch search, Moment moment, Position now) {
+    long group = search.groupOf(moment, now, configuration.groupTimes());
     if (group < configuration.historyBegan()
         || HistoryOpening.isOfWiderHistory(group, now.group())) {
       throw new Refusal(Code.GONE, moment + " is from before a restore or a recovery");
@@ -143,50 +155,20 @@ public final class PastStates {
     return group;
   }
 
-  private @Nullable Kept kept(Catalog now, long group, String tenant) {
-    Kept kept = last.get();
-    return kept != null
-            && kept.name.equals(tenant)
-            && kept.then.position().equals(new Position(now.position().cluster(), group, 0))
-            && kept.undone.group() <= now.position().group()
-        ? kept
-        : null;
+  private synchronized WayBack.@Nullable Kept kept(Sought sought, Catalog now) {
+    Kept found = kept.get(sought);
+    WayBack.Kept way = found == null ? null : found.way.get();
+    return way != null && way.from() <= now.position().group() ? way : null;
   }
 
-  private static Kept keep(String name, Recalled past) {
-    return new Kept(name, past.then, past.tenant, past.rewind.undone());
-  }
-
-  private Recalled recall(PastSearch search, Catalog now, long group, String name)
-      throws IOException {
-    var rewind = new Rewind(now);
-    search.undo(rewind, group, Resource.SYSTEM_TENANT);
-    int tenant = name.isEmpty() ? Resource.NO_KEY : rewind.tenantCalled(name);
-    if (tenant != Resource.NO_KEY) {
-      undoTenant(search, rewind, group, rewind.heirsCalled(name, null), tenant);
+  /** Beside the latest, they take at most half as much as the searches may. */
+  private synchronized void keep(Sought sought, WayBack.Kept way, long bytes) {
+    kept.remove(sought);
+    while (kept.size() >= MOST_KEPT
+        || kept.values().stream().mapToLong(Kept::bytes).sum() > searches.mostBytes() / 2) {
+      kept.pollFirstEntry();
     }
-    var past = new Recalled(rewind, rewind.catalog(group, tenant), tenant);
-    last = new SoftReference<>(keep(name, past));
-    return past;
-  }
-
-  private static Recalled catchUp(PastSearch search, Catalog now, Kept earlier) throws IOException {
-    var rewind = new Rewind(now);
-    long group = earlier.undone.group();
-    search.undo(rewind, group, Resource.SYSTEM_TENANT);
-    undoTenant(
-        search, rewind, group, rewind.heirsCalled(earlier.name, earlier.undone), earlier.tenant);
-    rewind.undo(earlier.undone);
-    return new Recalled(rewind, earlier.then, earlier.tenant);
-  }
-
-  private static void undoTenant(
-      PastSearch search, Rewind rewind, long group, List<Integer> heirs, int tenant)
-      throws IOException {
-    for (int heir : heirs) {
-      search.read(rewind.now().position(), group, heir, rewind::note);
-    }
-    search.undo(rewind, group, tenant);
+    kept.put(sought, new Kept(new SoftReference<>(way), bytes));
   }
 
   /** A tenant is not told whether another had its name. */

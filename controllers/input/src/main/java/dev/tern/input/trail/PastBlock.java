@@ -7,7 +7,6 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,9 +14,9 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,40 +117,25 @@ record PastBlock(
     return start + HEAD_BYTES + ownersBytes + bodyBytes;
   }
 
-  /** False only if it has nothing of that owner. */
-  boolean mayHold(FileChannel file, int owner) throws IOException {
+  /** False only if it has nothing of these owners. */
+  boolean mayHold(FileChannel file, IntPredicate wanted) throws IOException {
     byte[] owners = read(file, start + HEAD_BYTES, ownersBytes);
     if (owners.length < ownersBytes || !AuditBlock.isWhole(owners)) {
       return true;
     }
     ByteBuffer keys = ByteBuffer.wrap(owners, 0, ownersBytes - Long.BYTES);
     while (keys.hasRemaining()) {
-      if (keys.getInt() == owner) {
+      if (wanted.test(keys.getInt())) {
         return true;
       }
     }
     return false;
   }
 
-  /** Its steps in order, with only that owner's formers. It throws if the body is damaged. */
-  List<Step> steps(FileChannel file, int owner) throws IOException {
-    List<Step> steps = new ArrayList<>();
-    byte[] body = read(file, start + HEAD_BYTES + ownersBytes, bodyBytes);
-    try (var zip = new InflaterInputStream(new ByteArrayInputStream(body))) {
-      for (ByteBuf in = ArrayBuf.of(zip.readAllBytes()); in.isReadable(); ) {
-        var step = new Step(in.readLong(), new ArrayList<>(0));
-        for (int left = Wire.readVarInt(in); left > 0; left--) {
-          boolean wanted = Wire.readVarInt(in) == owner;
-          int length = Wire.readVarInt(in);
-          if (wanted) {
-            step.formers.add(Former.read(in.slice(in.readerIndex(), length), owner));
-          }
-          in.skipBytes(length);
-        }
-        steps.add(step);
-      }
-    }
-    return steps;
+  /** Its steps in order, with only the chosen formers. It throws if the body is damaged. */
+  List<Step> steps(FileChannel file, PastBody.Sieve sieve) throws IOException {
+    return PastBody.steps(
+        Channels.newInputStream(file.position(start + HEAD_BYTES + ownersBytes)), sieve);
   }
 
   private static byte[] read(FileChannel file, long start, int length) throws IOException {

@@ -2,24 +2,34 @@ package dev.tern.input.trail;
 
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
+import dev.tern.config.state.GroupTimes;
 import dev.tern.config.store.Former;
-import dev.tern.config.store.Rewind;
+import dev.tern.config.store.Past;
 import dev.tern.input.trail.PastBlock.Step;
-import dev.tern.model.Resource;
 import dev.tern.stream.Position;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Goes back through a {@link PastTrail}'s files from a state that they reach. It never passes over
  * a group: what it cannot undo is a {@link Refusal} with {@link Code#GONE}.
  */
-public final class PastSearch {
+public final class PastSearch implements Past {
+  /**
+   * What it may take. Either may throw, to end it.
+   *
+   * @param pause is run often
+   * @param hold see {@link Past#hold}
+   */
+  public record Pace(Runnable pause, LongConsumer hold) {}
+
   /** Stands for a moment that is not in the block. */
   private static final long EARLIER = -1;
 
@@ -33,23 +43,34 @@ public final class PastSearch {
   }
 
   private final List<AuditFile> files;
-  private final BooleanSupplier abandoned;
+  private final Pace pace;
 
-  PastSearch(List<AuditFile> files, BooleanSupplier abandoned) {
-    this.abandoned = abandoned;
+  PastSearch(List<AuditFile> files, Pace pace) {
+    this.pace = pace;
     this.files = files;
   }
 
-  /** The group whose state the moment stands for. */
-  public long groupOf(Moment moment, Position now) throws IOException {
+  /**
+   * The group whose state the moment stands for.
+   *
+   * @param times of all groups through {@code now}, or further
+   */
+  public long groupOf(Moment moment, Position now, GroupTimes times) {
     return switch (moment) {
       case Moment.AfterGroup(long group) -> group;
-      case Moment.AtTime(long millis) ->
-          walk(now, moment, (block, through, file) -> lastBy(millis, block, through, file));
+      case Moment.AtTime(long millis) -> {
+        long group =
+            walk(now, moment, (block, through, file) -> lastBy(millis, block, through, file));
+        long repeatedUntil = times.between(millis, millis).until();
+        if (repeatedUntil > millis) {
+          checkCameOnce(millis, new Position(now.cluster(), group, 0), repeatedUntil);
+        }
+        yield group;
+      }
     };
   }
 
-  private static long lastBy(long millis, PastBlock block, long through, FileChannel file)
+  private long lastBy(long millis, PastBlock block, long through, FileChannel file)
       throws IOException {
     if (block.earliest() > millis) {
       return EARLIER;
@@ -58,56 +79,142 @@ public final class PastSearch {
     } else if (block.leap()) {
       throw skipped(new Moment.AtTime(millis));
     }
-    List<Step> steps = block.steps(file, Resource.SYSTEM_TENANT);
+    return lastWith(time -> time <= millis, block, through, file);
+  }
+
+  private long lastWith(LongPredicate time, PastBlock block, long through, FileChannel file)
+      throws IOException {
+    List<Step> steps = block.steps(file, new Sieve(_ -> false, _ -> false));
     for (long group = through; group > block.from(); group--) {
-      if (steps.get((int) (group - block.from() - 1)).millis() <= millis) {
+      if (time.test(steps.get((int) (group - block.from() - 1)).millis())) {
         return group;
       }
     }
     return EARLIER;
   }
 
-  /** Undoes one owner's part of every group after this one. */
-  public void undo(Rewind rewind, long group, int owner) throws IOException {
-    read(rewind.now().position(), group, owner, rewind::undo);
+  /**
+   * The groups' times have gone back over this one, and nothing tells which clock was right. Only
+   * if they went back from a time that is still to come, and before this member's past, does that
+   * not matter.
+   */
+  private void checkCameOnce(long millis, Position found, long repeatedUntil) {
+    var moment = new Moment.AtTime(millis);
+    String other = "one that this input controller lacks";
+    try {
+      long later =
+          walk(
+              found,
+              moment,
+              (block, through, file) -> {
+                if (block.leap() && block.from() < block.to()) {
+                  throw skipped(moment);
+                }
+                return block.leap() ? EARLIER : lastWith(it -> it > millis, block, through, file);
+              });
+      other = "one before group " + later;
+    } catch (Refusal lack) {
+      if (lack.problem().code() == Code.GONE && repeatedUntil > System.currentTimeMillis()) {
+        return;
+      }
+    }
+    throw new Refusal(
+        Code.CONFLICT,
+        "a leader's clock went back, so %s may mean group %d or %s; name a group, which 'tern audit' shows"
+            .formatted(moment, found.group(), other));
   }
 
-  /** Gives what that part has replaced, the latest first. */
-  public void read(Position now, long group, int owner, Consumer<Former> sink) throws IOException {
+  /** Refuses at once, by the blocks' heads, what a reading would refuse only at its end. */
+  public void checkReaches(Position now, long group) {
+    read(now, group, () -> {}, () -> false, (_, _, _) -> EARLIER);
+  }
+
+  @Override
+  public void hold(long bytes) {
+    pace.hold.accept(bytes);
+  }
+
+  @Override
+  public void read(Position from, long group, Reader reader) {
+    read(
+        from,
+        group,
+        reader::leap,
+        reader::hasEnough,
+        (block, through, file) -> {
+          if (block.mayHold(file, reader::wants)) {
+            var sieve = new Sieve(reader::wants, reader::mayNeed);
+            List<Step> steps = block.steps(file, sieve);
+            pace.hold.accept(-sieve.bytes);
+            List<Step> after =
+                block.leap()
+                    ? steps
+                    : steps.subList(
+                        (int) Math.max(0, group - block.from()), (int) (through - block.from()));
+            after.reversed().forEach(step -> step.formers().reversed().forEach(reader::undo));
+          }
+          return EARLIER;
+        });
+  }
+
+  private void read(
+      Position from, long group, Runnable leap, BooleanSupplier enough, Visitor each) {
     var moment = new Moment.AfterGroup(group);
-    if (group == now.group()) {
+    if (group == from.group() || enough.getAsBoolean()) {
       return;
     }
     var _ =
         walk(
-            now,
+            from,
             moment,
             (block, through, file) -> {
               if (block.leap() && (group > block.from() || through < block.to())) {
                 throw skipped(moment);
+              } else if (block.leap() && block.from() < block.to()) {
+                leap.run();
               }
-              if (block.mayHold(file, owner)) {
-                List<Step> steps = block.steps(file, owner);
-                List<Step> after =
-                    block.leap()
-                        ? steps
-                        : steps.subList(
-                            (int) Math.max(0, group - block.from()),
-                            (int) (through - block.from()));
-                after.reversed().forEach(step -> step.formers().reversed().forEach(sink));
+              if (!enough.getAsBoolean()) {
+                var _ = each.visit(block, through, file);
               }
-              return group >= block.from() ? group : EARLIER;
+              return group >= block.from() || enough.getAsBoolean() ? group : EARLIER;
             });
   }
 
-  private long walk(Position now, Moment sought, Visitor visitor) throws IOException {
+  /** Counts what is kept of one block. */
+  private final class Sieve implements PastBody.Sieve {
+    private final IntPredicate owners;
+    private final Predicate<Former> needed;
+    private int passed;
+    long bytes;
+
+    Sieve(IntPredicate owners, Predicate<Former> needed) {
+      this.owners = owners;
+      this.needed = needed;
+    }
+
+    @Override
+    public boolean wants(int owner) {
+      if (++passed % 64 == 0) {
+        pace.pause.run();
+      }
+      return owners.test(owner);
+    }
+
+    @Override
+    public boolean keeps(Former former) {
+      long more = needed.test(former) ? former.heapBytes() : 0;
+      bytes += more;
+      pace.hold.accept(more);
+      return more > 0;
+    }
+  }
+
+  private long walk(Position now, Moment sought, Visitor visitor) {
     long reached = now.group();
     for (AuditFile each : files.reversed()) {
-      if (abandoned.getAsBoolean()) {
-        throw new InterruptedIOException("its caller has left");
-      }
       try (var file = FileChannel.open(each.path())) {
         for (PastBlock block : PastBlock.in(file).reversed()) {
+          pace.pause.run();
           if (block.cluster() != now.cluster() || block.to() < reached) {
             throw before(sought, reached);
           }
@@ -121,9 +228,15 @@ public final class PastSearch {
         }
       } catch (NoSuchFileException _) {
         break;
+      } catch (IOException _) {
+        throw unreadable();
       }
     }
     throw before(sought, reached);
+  }
+
+  public static Refusal unreadable() {
+    return new Refusal(Code.GONE, "this input controller cannot read its past; ask another");
   }
 
   private static Refusal before(Moment sought, long oldest) {

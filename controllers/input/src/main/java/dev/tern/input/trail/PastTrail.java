@@ -28,7 +28,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -155,14 +154,10 @@ public final class PastTrail implements AutoCloseable {
     }
   }
 
-  /**
-   * It has all that was queued before the call, and holds up no writing while it reads.
-   *
-   * @param abandoned ends it early
-   */
-  public synchronized PastSearch search(BooleanSupplier abandoned) throws IOException {
+  /** It has all that was queued before the call, and holds up no writing while it reads. */
+  public synchronized PastSearch search(PastSearch.Pace pace) throws IOException {
     flush();
-    return new PastSearch(AuditFile.in(folder), abandoned);
+    return new PastSearch(AuditFile.in(folder), pace);
   }
 
   private synchronized void flush() {

@@ -3,6 +3,7 @@ package dev.tern.input.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.config.command.Result;
+import dev.tern.config.command.Shortfall;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.View;
 import dev.tern.input.http.Call;
@@ -41,17 +42,19 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
       CompletableFuture<Standing> standing, Call call, Result.Accepted accepted) {
     long group = accepted.group();
     List<View> views = accepted.resources();
-    if (Workers.few(views)) {
+    List<Shortfall> notRestored = accepted.notRestored();
+    if (Workers.few(views) && notRestored.isEmpty()) {
       call.request().lease().hold(0);
       return standing.thenApplyAsync(
           stands -> printFew(call, group, stands, views), call.request().thread());
     }
-    AtomicReference<List<View>> waiting = keep(call, views, weigh(views), List.of());
+    AtomicReference<List<View>> waiting =
+        keep(call, views, weigh(views) + (long) VIEW_BYTES * notRestored.size(), List.of());
     return CompletableFuture.supplyAsync(
             () -> {
               call.request().lease().idle(false);
               List<View> shown = ports.show(waiting.getAndSet(List.of()), false);
-              Printed printed = printMany(call, shown);
+              Printed printed = printMany(call, shown, notRestored);
               return keep(call, printed, printed.resources.body().length, NO_RESOURCES);
             },
             workers.bulk(call))
@@ -65,10 +68,11 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
   }
 
   /** The change is saved, so resources that are too long to send are only left out. */
-  private Printed printMany(Call call, List<View> shown) {
+  private Printed printMany(Call call, List<View> shown, List<Shortfall> notRestored) {
     Response all =
         Responses.object(
             json -> {
+              writeShortfalls(json, notRestored);
               json.writeArrayPropertyStart("resources");
               var _ = shown.stream().allMatch(view -> Responses.writeWithinLimit(json, view));
               json.writeEndArray();
@@ -76,6 +80,17 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
     return all.body().length > Responses.LONGEST_ANSWER
         ? NO_RESOURCES
         : new Printed(tagged(all, call, shown), PortStates.among(shown));
+  }
+
+  static void writeShortfalls(JsonGenerator json, List<Shortfall> notRestored) {
+    if (!notRestored.isEmpty()) {
+      json.writeArrayPropertyStart("not_restored");
+      for (Shortfall each : notRestored) {
+        View.writeName(json.writeStartObject(), each.target());
+        json.writeStringProperty("cause", each.cause()).writeEndObject();
+      }
+      json.writeEndArray();
+    }
   }
 
   private Response refresh(Printed printed, Standing stands) {

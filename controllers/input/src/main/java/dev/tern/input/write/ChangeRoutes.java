@@ -164,11 +164,14 @@ public record ChangeRoutes(
     return save(call, ops, refusal);
   }
 
-  private CompletableFuture<Result> submit(Call call, Change change) {
-    return submit(call, change, Submitter.command(call, change));
+  /** Every change comes this way, so that none cuts off a guest that it was to spare. */
+  CompletableFuture<Result> submitGuarded(Call call, Change change, Command command) {
+    return (call.flag("spare_running") || call.flag("spare_enabled")) && !logKnowsWhatRuns()
+        ? submitIfSparing(call, change, command, LISTENING_SECONDS)
+        : submit(call, change, command);
   }
 
-  CompletableFuture<Result> submit(Call call, Change change, Command command) {
+  private CompletableFuture<Result> submit(Call call, Change change, Command command) {
     if (!change.ops().stream().allMatch(Operation::plainlyRevokes)) {
       configuration.requireRoom();
     }
@@ -192,19 +195,24 @@ public record ChangeRoutes(
   /**
    * @param patience the seconds for which to listen for a switch that is not heard of yet
    */
-  private CompletableFuture<Result> submitIfSparing(Call call, Change change, int patience) {
+  private CompletableFuture<Result> submitIfSparing(
+      Call call, Change change, Command command, int patience) {
+    Command.Revert revert = command instanceof Command.Revert it ? it : null;
     return trials()
-        .cutoffs(call, change.ops())
+        .cutoffs(call, change.ops(), revert == null ? null : revert.reverting())
         .thenCompose(
             cut -> {
               if (cut.isEmpty()) {
-                return submit(call, change);
+                return submit(call, change, command);
               } else if (patience == 0 || !cut.stream().allMatch(GuestCutoff::unheard)) {
-                return refuse(call, change, GuestCutoff.problem(cut));
+                Problem problem = GuestCutoff.problem(cut);
+                return revert == null
+                    ? refuse(call, change, problem)
+                    : refuse(call, revert, problem);
               }
               return completedFuture(change)
                   .thenComposeAsync(
-                      _ -> submitIfSparing(call, change, patience - 1),
+                      _ -> submitIfSparing(call, change, command, patience - 1),
                       CompletableFuture.delayedExecutor(
                           1, TimeUnit.SECONDS, call.request().thread()));
             });
@@ -220,7 +228,8 @@ public record ChangeRoutes(
   }
 
   CompletableFuture<Result> refuse(Call call, Command.Revert revert, Problem problem) {
-    return refuse(call, revert.reverting().tenant(), earlier -> earlier.to(call, revert), problem);
+    return refuse(
+        call, revert.reverting().tenant(), earlier -> earlier.to(call, revert, problem), problem);
   }
 
   private CompletableFuture<Result> refuse(
@@ -251,9 +260,7 @@ public record ChangeRoutes(
         () ->
             refusal.isPresent()
                 ? refuse(call, change, refusal.get())
-                : (call.flag("spare_running") || call.flag("spare_enabled")) && !logKnowsWhatRuns()
-                    ? submitIfSparing(call, change, LISTENING_SECONDS)
-                    : submit(call, change));
+                : submitGuarded(call, change, Submitter.command(call, change)));
   }
 
   /** Submits a change, and answers once the wait for it has ended. */

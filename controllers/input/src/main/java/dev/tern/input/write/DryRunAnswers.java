@@ -57,7 +57,8 @@ record DryRunAnswers(
   }
 
   /** The running guests that a change would cut off: none if the log is to refuse it anyway. */
-  CompletableFuture<List<GuestCutoff>> cutoffs(Call call, List<Operation> ops) {
+  CompletableFuture<List<GuestCutoff>> cutoffs(
+      Call call, List<Operation> ops, @Nullable Reverting reverting) {
     return configuration
         .caughtUp()
         .thenCompose(
@@ -67,7 +68,7 @@ record DryRunAnswers(
                     workers.bulk(call),
                     () -> {
                       try {
-                        DryRun run = configuration.dryRun(call, ops, null, foreign, true);
+                        DryRun run = configuration.dryRun(call, ops, reverting, foreign, true);
                         return call.flag("spare_running")
                             ? run.cutsOff()
                             : run.cutsOffUnlessDisabled();
@@ -78,6 +79,17 @@ record DryRunAnswers(
                         return List.of();
                       }
                     }));
+  }
+
+  /** Throws the refusal that a revert would get, unless the switches' progress may end that. */
+  void check(Call call, List<Operation> ops, Reverting reverting) {
+    try {
+      var _ = configuration.dryRun(call, ops, reverting, foreign, false);
+    } catch (Refusal refusal) {
+      if (refusal.problem().code() != Problem.Code.UNSETTLED) {
+        throw refusal;
+      }
+    }
   }
 
   private CompletableFuture<Response> tryOut(

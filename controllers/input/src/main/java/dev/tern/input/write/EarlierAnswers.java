@@ -41,11 +41,15 @@ record EarlierAnswers(Configuration configuration, Workers workers) {
                     });
   }
 
-  /** The same for a revert, whose operations do not count. */
-  CompletableFuture<Optional<Result>> to(Call call, Command.Revert revert) {
+  /**
+   * The same for a revert, whose operations do not count. If the key has no answer, it gets this
+   * refusal, unless another try or another member may do better.
+   */
+  CompletableFuture<Optional<Result>> to(Call call, Command.Revert revert, Problem refusal) {
+    boolean lasts = refusal.lasts() && refusal.code() != Problem.Code.GONE;
     return call.idempotencyKey() == null || !configuration.levels().has(Feature.REVERTS)
         ? completedFuture(Optional.empty())
-        : ask(call, revert)
+        : ask(call, new Command.Refuse(lasts ? refusal : NONE, revert))
             .thenApply(
                 result ->
                     result instanceof Result.Refused(Problem problem) && problem.temporary()
@@ -93,12 +97,10 @@ record EarlierAnswers(Configuration configuration, Workers workers) {
   }
 
   private CompletableFuture<Result> ask(Call call, Change change) {
-    return ask(call, Submitter.command(call, change));
+    return ask(call, new Command.Refuse(NONE, Submitter.command(call, change)));
   }
 
-  private CompletableFuture<Result> ask(Call call, Command command) {
-    return configuration
-        .submit(new Command.Refuse(NONE, command))
-        .thenApplyAsync(result -> result, workers.bulk(call));
+  private CompletableFuture<Result> ask(Call call, Command.Refuse command) {
+    return configuration.submit(command).thenApplyAsync(result -> result, workers.bulk(call));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.input.write;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -8,21 +9,24 @@ import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.config.command.Reverting;
+import dev.tern.config.command.Shortfall;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
+import dev.tern.config.store.WayBack;
+import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.Responses;
 import dev.tern.input.http.Routes;
 import dev.tern.input.replica.PastStates;
-import dev.tern.input.replica.PastStates.Recalled;
 import dev.tern.input.trail.Moment;
 import dev.tern.input.waits.WaitCondition;
 import dev.tern.model.Resource;
 import dev.tern.node.Digests;
+import dev.tern.node.Feature;
 import dev.tern.node.http.Response;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,6 +34,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -39,6 +44,13 @@ import tools.jackson.core.JsonGenerator;
  */
 public record RevertRoutes(ChangeRoutes changes, PastStates past) {
   private static final int TRIES = 8;
+  private static final Pattern NO_BODY = Pattern.compile("\\s*+(\\{\\s*+}|null)?\\s*+");
+
+  /** What an operation or a shortfall takes in memory, beyond its bytes in the log. */
+  private static final int OBJECT_BYTES = 256;
+
+  /** For what is wrapped around a command on its way to the log. */
+  private static final int SPARE_BYTES = 1024;
 
   public void addTo(Routes routes) {
     routes.forTenants(
@@ -46,7 +58,8 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
         call -> new Request(call).answer());
   }
 
-  private record Planned(Recalled from, RevertPlan plan, Reverting reverting) {}
+  /** It holds nothing of the two states, since it may wait in a queue. */
+  private record Planned(List<Operation> ops, Reverting reverting, List<Shortfall> notRestored) {}
 
   /** One call. Its steps follow each other, on various threads. */
   private final class Request {
@@ -55,7 +68,9 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
     private final Moment to;
     private final boolean keepsPlacement;
     private final @Nullable String ifStamp;
-    private volatile @Nullable Planned latest;
+
+    /** What the first try took the moment to be, so that all mean the same. */
+    private volatile Moment resolved;
 
     Request(Call call) {
       this.call = call;
@@ -65,7 +80,11 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
       if (given == null) {
         throw Call.invalid("to", "a group or a time", "");
       }
+      if (!NO_BODY.matcher(new String(call.request().takeBody(), ISO_8859_1)).matches()) {
+        throw Refusal.invalid("a revert takes no body; give dry_run and the like in the URL");
+      }
       to = given;
+      resolved = given;
       keepsPlacement = call.flag("keep_placement");
       ifStamp = call.request().parameter("if_stamp");
     }
@@ -79,19 +98,16 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
       Response refusal = changes.screen(call);
       return refusal != null
           ? completedFuture(refusal)
-          : changes
-              .answer(
-                  call,
-                  until,
-                  List.of(),
-                  () -> attempt(TRIES, this::save).exceptionallyCompose(this::refuse))
-              .thenApply(this::withShortfalls);
+          : changes.answer(
+              call,
+              until,
+              List.of(),
+              () -> attempt(TRIES, this::save).exceptionallyCompose(this::refuse));
     }
 
     private <T> CompletableFuture<T> attempt(
         int tries, Function<Planned, CompletableFuture<T>> step) {
-      Planned earlier = latest;
-      return past.recall(call, to, tenant, earlier == null ? null : earlier.from, this::plan)
+      return past.recall(call, resolved, tenant, this::plan)
           .thenCompose(step)
           .exceptionallyCompose(
               cause -> {
@@ -102,20 +118,40 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
               });
     }
 
-    private Planned plan(Recalled from) {
-      Resource old = from.then().find(ResourceName.ofTenant(tenant));
+    private Planned plan(WayBack way, Runnable pause) {
+      resolved = new Moment.AfterGroup(way.then().position().group());
+      Resource old = way.then().find(ResourceName.ofTenant(tenant));
       if (old == null) {
         throw new Refusal(Code.NOT_FOUND, "tenant " + tenant + " did not exist at " + to);
       }
-      long stamp = from.rewind().now().stampOf(tenant);
+      long stamp = way.now().stampOf(tenant);
       if (ifStamp != null && !ifStamp.strip().equalsIgnoreCase(spell(stamp))) {
         throw new Refusal(Code.REVISION, "tenant " + tenant + " has changed since that dry run")
             .in("if_stamp");
       }
-      var plan = new RevertPlan(from.rewind(), from.then(), old, call.access(), keepsPlacement);
-      var planned = new Planned(from, plan, reverting(old.key(), stamp));
-      latest = planned;
+      Reverting bare = reverting(old.key(), stamp);
+      var plan = new RevertPlan(way, old, call.access(), keepsPlacement);
+      plan.fit(
+          ops -> {
+            pause.run();
+            changes.trials().check(call, ops, bare);
+          });
+      List<Shortfall> shortfalls = plan.shortfalls();
+      boolean kept = changes.configuration().levels().has(Feature.KEPT_SHORTFALLS);
+      var planned = new Planned(plan.ops(), kept ? bare.naming(shortfalls) : bare, shortfalls);
+      weigh(planned);
       return planned;
+    }
+
+    /** Until it is saved, it counts against its caller's room as the body of a change does. */
+    private void weigh(Planned planned) {
+      int bytes = command(planned.ops, planned.reverting).encode().length + SPARE_BYTES;
+      if (bytes > ReplicatedLog.MAX_COMMAND_BYTES) {
+        throw RevertPlan.tooLarge(
+            "what differs takes over %d MiB".formatted(ReplicatedLog.MAX_COMMAND_BYTES >> 20));
+      }
+      int objects = planned.ops.size() + planned.notRestored.size();
+      call.request().lease().hold(bytes + (long) OBJECT_BYTES * objects);
     }
 
     private Reverting reverting(int earlierKey, long stamp) {
@@ -129,17 +165,20 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
     }
 
     private CompletableFuture<Result> save(Planned planned) {
-      Command.Revert command = command(planned.plan.ops(), planned.reverting);
+      Command.Revert command = command(planned.ops, planned.reverting);
+      // Below the level at which the log keeps them, each try can give only its own.
+      List<Shortfall> unkept =
+          planned.reverting.notRestored().isEmpty() ? planned.notRestored : List.of();
       return changes
-          .submit(call, command.submit().change(), command)
+          .submitGuarded(call, command.submit().change(), command)
           .thenApply(
-              result -> {
-                if (result instanceof Result.Refused(Problem problem)
-                    && problem.code() == Code.OVERTAKEN) {
-                  throw new Refusal(problem);
-                }
-                return result;
-              });
+              result ->
+                  switch (result) {
+                    case Result.Refused(Problem problem) when problem.code() == Code.OVERTAKEN ->
+                        throw new Refusal(problem);
+                    case Result.Accepted saved when !unkept.isEmpty() -> saved.naming(unkept);
+                    default -> result;
+                  });
     }
 
     /** A retry gets its first answer, though it could not be worked out here or now. */
@@ -154,36 +193,18 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
     private CompletableFuture<Response> tryOut(Planned planned) {
       return changes
           .trials()
-          .answer(call, planned.plan.ops(), planned.reverting)
+          .answer(call, planned.ops, planned.reverting)
           .thenApply(
               answer ->
-                  Responses.merge(
-                      Responses.object(json -> writePlan(json, planned)), withShortfalls(answer)));
-    }
-
-    private Response withShortfalls(Response answer) {
-      Planned planned = latest;
-      if (planned == null || planned.plan.shortfalls().isEmpty()) {
-        return answer;
-      }
-      return Responses.merge(
-          Responses.object(
-              json -> {
-                json.writeArrayPropertyStart("not_restored");
-                for (RevertPlan.Shortfall each : planned.plan.shortfalls()) {
-                  View.writeName(json.writeStartObject(), each.target());
-                  json.writeStringProperty("cause", each.cause()).writeEndObject();
-                }
-                json.writeEndArray();
-              }),
-          answer);
+                  Responses.merge(Responses.object(json -> writePlan(json, planned)), answer));
     }
   }
 
   private static void writePlan(JsonGenerator json, Planned planned) {
+    ChangeAnswers.writeShortfalls(json, planned.notRestored);
     json.writeStringProperty("stamp", spell(planned.reverting.stamp()));
     json.writeArrayPropertyStart("deleted");
-    for (Operation op : planned.plan.ops()) {
+    for (Operation op : planned.ops) {
       if (op.verb() == Operation.Verb.DELETE) {
         View.writeName(json.writeStartObject(), op.target());
         json.writeEndObject();

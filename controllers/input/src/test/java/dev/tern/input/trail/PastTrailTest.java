@@ -9,7 +9,7 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.config.store.Catalog;
-import dev.tern.config.store.Rewind;
+import dev.tern.config.store.WayBack;
 import dev.tern.input.Groups;
 import dev.tern.model.Resource;
 import dev.tern.node.Json;
@@ -28,6 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Group N gives one tenant the description N, at N seconds unless a test says otherwise. */
 class PastTrailTest {
+  private static final PastSearch.Pace FREELY = new PastSearch.Pace(() -> {}, _ -> {});
+
   @TempDir Path dir;
   private final ConfigMachine machine = new ConfigMachine();
   private final List<Group> groups = new ArrayList<>();
@@ -59,11 +61,9 @@ class PastTrailTest {
   }
 
   private long read(Moment moment) throws IOException {
-    PastSearch search = trail.search(() -> false);
-    long group = search.groupOf(moment, machine.position());
-    var rewind = new Rewind(machine.catalog());
-    search.undo(rewind, group, Resource.SYSTEM_TENANT);
-    Catalog then = rewind.catalog(group, Resource.SYSTEM_TENANT);
+    PastSearch search = trail.search(FREELY);
+    long group = search.groupOf(moment, machine.position(), machine.groupTimes());
+    Catalog then = new WayBack(search, machine.catalog(), group, "", null).then();
     Resource tenant = then.find(ResourceName.ofTenant("t"));
     return tenant == null
         ? 0
@@ -137,13 +137,32 @@ class PastTrailTest {
   }
 
   @Test
-  void aTimeIsThatOfTheLastGroupByThenThoughAClockWentBack() throws IOException {
-    for (long millis : new long[] {1000, 9000, 2000, 3000}) {
+  void aTimeOverWhichAClockWentBackIsRefused() throws IOException {
+    for (long millis : new long[] {1000, 3000, 9000, 2000, 10_000}) {
       trail.add(apply(millis, ""), millis);
     }
     assertThat(read(new Moment.AtTime(1500))).isEqualTo(1);
-    assertThat(read(new Moment.AtTime(2500))).isEqualTo(3);
+    assertLacks(new Moment.AtTime(5000), "may mean group 4 or one before group 3");
     assertThat(read(new Moment.AtTime(9500))).isEqualTo(4);
+  }
+
+  @Test
+  void aClockThatWasYearsAheadMattersOnlyWhileItsGroupIsKept() throws IOException {
+    apply(Long.MAX_VALUE / 2, "");
+    add(3);
+    assertThat(read(new Moment.AtTime(3500))).isEqualTo(3);
+  }
+
+  @Test
+  void aSearchCountsWhatItHoldsOfABlock() throws IOException {
+    add(1000);
+    long[] held = {0, 0};
+    var pace = new PastSearch.Pace(() -> {}, more -> held[1] = Math.max(held[1], held[0] += more));
+
+    var _ = new WayBack(trail.search(pace), machine.catalog(), 1, "", null);
+
+    assertThat(held[1]).isGreaterThan(100_000);
+    assertThat(held[0]).isBetween(1L, 10_000L);
   }
 
   @Test
@@ -173,7 +192,7 @@ class PastTrailTest {
     open(Map.of("past_bytes", 65_536L));
     for (int i = 0; i < 1500; i++) {
       trail.add(apply(0, ", 'labels': {'a': '" + UUID.randomUUID() + "'}"), 0);
-      var _ = trail.search(() -> false);
+      var _ = trail.search(FREELY);
       long bytes = AuditFile.in(dir).stream().mapToLong(it -> it.path().toFile().length()).sum();
       assertThat(bytes).isLessThanOrEqualTo(65_536);
     }
@@ -186,7 +205,7 @@ class PastTrailTest {
     for (int hour = 1; hour <= 72; hour++) {
       now = TimeUnit.HOURS.toMillis(hour);
       trail.add(apply(now, ""), now);
-      var _ = trail.search(() -> false);
+      var _ = trail.search(FREELY);
     }
     assertThat(read(new Moment.AtTime(now - TimeUnit.DAYS.toMillis(1)))).isEqualTo(48);
     assertLacks(new Moment.AfterGroup(42), "is before");

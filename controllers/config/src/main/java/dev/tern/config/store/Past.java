@@ -1,0 +1,37 @@
+package dev.tern.config.store;
+
+import dev.tern.stream.Position;
+
+/** The {@link Former}s that a member has kept, as one search reads them. */
+public interface Past {
+  /** Takes formers, the latest first. */
+  interface Reader {
+    boolean wants(int owner);
+
+    /** False for one that it would ignore. This is asked early, and in any order. */
+    default boolean mayNeed(Former former) {
+      return true;
+    }
+
+    void undo(Former former);
+
+    /**
+     * The next formers stand for groups that the member has skipped. What came and went within
+     * those has left none.
+     */
+    default void leap() {}
+
+    default boolean hasEnough() {
+      return false;
+    }
+  }
+
+  /**
+   * Reads the groups after one, from a later one back. It throws a {@code Refusal} with {@code
+   * GONE} if it lacks any.
+   */
+  void read(Position from, long group, Reader reader);
+
+  /** Counts memory that the search takes or gives up. It throws if there is no room. */
+  void hold(long bytes);
+}

@@ -1,0 +1,178 @@
+package dev.tern.config.store;
+
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tenant's earlier state, and what a revert must know of the time since. It reads the {@link
+ * Past} as it is asked, and belongs to one thread. Any method may throw a {@link Refusal}.
+ */
+public final class WayBack {
+  /** What a catalog takes for each resource, beside the resource itself. */
+  private static final int INDEXED_BYTES = 300;
+
+  /**
+   * What one has worked out, so that the next need read only the groups since. It keeps no whole
+   * state in memory, and any thread may use it.
+   *
+   * @param from the group from which it went back
+   */
+  public record Kept(
+      long from,
+      Catalog then,
+      int tenant,
+      Rewind.Undone undone,
+      TenantLine.Seen line,
+      Guests.@Nullable Seen guests) {}
+
+  private final Past past;
+  private final Catalog now;
+  private final Catalog then;
+  private final ResourceName name;
+  private final int tenant;
+  private final Rewind rewind;
+  private final TenantLine line;
+  private final @Nullable Kept earlier;
+  private Guests.@Nullable Seen guestsSeen;
+
+  /**
+   * @param name the tenant whose resources are wanted, or empty for only those that are in none
+   * @param earlier of the same group and name
+   */
+  public WayBack(Past past, Catalog now, long group, String name, @Nullable Kept earlier) {
+    this.past = past;
+    this.now = now;
+    this.name = ResourceName.ofTenant(name);
+    this.earlier = earlier;
+    rewind = new Rewind(now, past::hold);
+    line = new TenantLine(name, now, past);
+    long through = earlier == null ? group : earlier.from;
+    Consumer<Former> both = ((Consumer<Former>) rewind::undo).andThen(line::undo);
+    past.read(
+        now.position(),
+        through,
+        new OneOwner(Resource.SYSTEM_TENANT, both, line::leap, () -> false));
+    tenant = earlier == null ? rewind.tenantCalled(name) : earlier.tenant;
+    if (tenant != Resource.NO_KEY) {
+      past.read(now.position(), through, new OneOwner(tenant, rewind::undo, () -> {}, () -> false));
+    }
+    if (earlier == null) {
+      then = rewind.catalog(group, tenant, () -> past.hold(INDEXED_BYTES));
+    } else {
+      rewind.undo(earlier.undone);
+      line.undo(earlier.line);
+      then = earlier.then;
+      past.hold((long) INDEXED_BYTES * then.resourcesOf(tenant).size());
+    }
+  }
+
+  private record OneOwner(int owner, Consumer<Former> sink, Runnable onLeap, BooleanSupplier enough)
+      implements Past.Reader {
+    @Override
+    public boolean wants(int other) {
+      return other == owner;
+    }
+
+    @Override
+    public void undo(Former former) {
+      sink.accept(former);
+    }
+
+    @Override
+    public void leap() {
+      onLeap.run();
+    }
+
+    @Override
+    public boolean hasEnough() {
+      return enough.getAsBoolean();
+    }
+  }
+
+  public Catalog now() {
+    return now;
+  }
+
+  public Catalog then() {
+    return then;
+  }
+
+  public Kept kept() {
+    return new Kept(now.position().group(), then, tenant, rewind.undone(), line.seen(), guestsSeen);
+  }
+
+  /** How a resource of the earlier state was when it was deleted, or null if it still exists. */
+  public @Nullable Resource lastOf(Resource old) {
+    Former deletion = rewind.lastOf(old);
+    return deletion == null ? null : deletion.resource();
+  }
+
+  /** How the tenant was last, if none has its name now. Reverts may have put it back meanwhile. */
+  public Former lastOfTenant() {
+    Former deletion = line.lastDeletion(tenant);
+    if (deletion == null) {
+      throw Guests.unseen(name);
+    }
+    return deletion;
+  }
+
+  /** Whether the tenant that has the name now is the earlier one, or of one origin by reverts. */
+  public boolean isContinuedBy(Resource present) {
+    int origin = line.originOf(present.key());
+    if (origin == tenant) {
+      return true;
+    }
+    Former parting = line.creationOf(origin);
+    if (parting == null) {
+      // It has come of a tenant that was deleted before the moment, as the earlier one may have.
+      var before = new TenantLine(name.name(), then, past);
+      BooleanSupplier traced = () -> before.creationOf(before.originOf(tenant)) != null;
+      BooleanSupplier met = () -> before.originOf(origin) == before.originOf(tenant);
+      past.read(
+          then.position(),
+          0,
+          new OneOwner(
+              Resource.SYSTEM_TENANT,
+              before::undo,
+              () -> {},
+              () -> met.getAsBoolean() || traced.getAsBoolean()));
+      if (met.getAsBoolean()) {
+        return true;
+      }
+      parting = before.creationOf(before.originOf(tenant));
+    }
+    if (parting == null || parting.writer() == Former.Writer.UNSEEN) {
+      throw Guests.unseen(name);
+    }
+    return false;
+  }
+
+  /**
+   * Reads the past again, for the guests of the earlier state that their ports no longer have.
+   *
+   * @param everyOwner whether to notice that another tenant has had one, which takes longer
+   */
+  public Guests guests(boolean everyOwner) {
+    var guests = new Guests(now, past, key -> key == tenant || line.isHeir(key), everyOwner);
+    for (Resource old : then.all(tenant, Kind.PORT).toList()) {
+      guests.seek(then.nameOf(old), ((Port) old).ifaceId());
+      if (lastOf(old) instanceof Port last) {
+        guests.seek(then.nameOf(old), last.ifaceId());
+      }
+    }
+    if (earlier != null && earlier.guests != null && earlier.guests.everyOwner() == everyOwner) {
+      past.read(now.position(), earlier.from, guests);
+      guests.undo(earlier.guests);
+    } else {
+      past.read(now.position(), then.position().group(), guests);
+    }
+    guestsSeen = guests.seen();
+    return guests;
+  }
+}

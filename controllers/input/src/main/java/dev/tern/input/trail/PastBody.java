@@ -1,0 +1,78 @@
+package dev.tern.input.trail;
+
+import dev.tern.config.store.Former;
+import dev.tern.input.trail.PastBlock.Step;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.Inflater;
+import java.util.zip.InflaterInputStream;
+
+/** Reads the body of a {@link PastBlock} as a stream, since one may be larger than the heap. */
+final class PastBody {
+  private static final int CHUNK_BYTES = 1 << 15;
+
+  /** More than a step's or a former's numbers take. */
+  private static final int HEAD_BYTES = 32;
+
+  /** No resource comes near it. */
+  private static final int LONGEST_FORMER = 16 << 20;
+
+  /** Chooses the formers to keep. Any method may throw, to end the search. */
+  interface Sieve {
+    /** It is asked for every former. */
+    boolean wants(int owner);
+
+    boolean keeps(Former former);
+  }
+
+  private final InputStream plain;
+  private final ByteBuf window = Unpooled.buffer(2 * CHUNK_BYTES);
+
+  private PastBody(InputStream plain) {
+    this.plain = plain;
+  }
+
+  /** Its steps in order. It throws if the body is damaged, and leaves the stream open. */
+  static List<Step> steps(InputStream deflated, Sieve sieve) throws IOException {
+    try (var inflater = new Inflater()) {
+      return new PastBody(new InflaterInputStream(deflated, inflater, CHUNK_BYTES)).steps(sieve);
+    } catch (ProtocolException | IndexOutOfBoundsException | IllegalArgumentException e) {
+      // The checksum comes last.
+      throw new IOException("a block of the past is damaged", e);
+    }
+  }
+
+  private List<Step> steps(Sieve sieve) throws IOException {
+    List<Step> steps = new ArrayList<>();
+    while (fill(HEAD_BYTES).isReadable()) {
+      var step = new Step(window.readLong(), new ArrayList<>(0));
+      for (int left = Wire.readVarInt(window); left > 0; left--) {
+        int owner = Wire.readVarInt(fill(HEAD_BYTES));
+        int length = Wire.readVarInt(window);
+        fill(Math.min(length, LONGEST_FORMER));
+        if (sieve.wants(owner)) {
+          Former former = Former.read(window.slice(window.readerIndex(), length), owner);
+          if (sieve.keeps(former)) {
+            step.formers().add(former);
+          }
+        }
+        window.skipBytes(length);
+      }
+      steps.add(step);
+    }
+    return steps;
+  }
+
+  /** Makes so many bytes readable, or all that are left. */
+  private ByteBuf fill(int bytes) throws IOException {
+    while (window.readableBytes() < bytes
+        && window.discardReadBytes().writeBytes(plain, CHUNK_BYTES) >= 0) {}
+    return window;
+  }
+}
