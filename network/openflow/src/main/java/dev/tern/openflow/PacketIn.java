@@ -24,6 +24,10 @@ public record PacketIn(int xid, byte[] frame, Match fields, byte[] note) impleme
   private static final int SUBTYPE = 30;
   private static final int FORMAT_WITH_NOTES = 2;
   private static final int BY_ACTION = 1 << 1;
+  private static final int FRAME_AT = 16;
+  private static final int PROPERTY_HEADER = 4;
+  private static final int ETHERNET_BYTES = 14;
+  private static final int WRAP = 1 << Short.SIZE;
   private static final int FRAME = 0;
   private static final int FIELDS = 6;
   private static final int NOTE = 7;
@@ -52,7 +56,7 @@ public record PacketIn(int xid, byte[] frame, Match fields, byte[] note) impleme
     return Messages.header(out, SET_CONFIG, 12, xid).writeInt(0xffff);
   }
 
-  /** Has the switch run actions on a frame that comes from no port. */
+  /** Has the switch run actions on a frame from no port. One that no message can hold is lost. */
   public static ByteBuf send(ByteBuf out, int xid, List<Action> actions, byte[] frame) {
     return sendFrom(out, xid, CONTROLLER_PORT, actions, frame);
   }
@@ -66,7 +70,47 @@ public record PacketIn(int xid, byte[] frame, Match fields, byte[] note) impleme
     int first = out.writerIndex();
     ActionCodec.write(out, actions);
     out.setShort(start + 12, out.writerIndex() - first).writeBytes(frame);
-    return out.setShort(start + 2, out.writerIndex() - start);
+    return Messages.fits(out.writerIndex() - start)
+        ? Messages.end(out, start)
+        : out.writerIndex(start);
+  }
+
+  /**
+   * The length of the message at the reader index, or 0 if too little has come to tell.
+   *
+   * <p>Open vSwitch hands a frame over whole, whatever the action's {@code max_len}. If the message
+   * is then too long, its header has only the low 16 bits of its length, and what seems to follow
+   * it is the sender's own bytes. The frame comes first, so its length gives that away.
+   */
+  static int trueLength(ByteBuf in) {
+    int at = in.readerIndex();
+    int stated = in.getUnsignedShort(at + 2);
+    if (in.getUnsignedByte(at + 1) != EXTENSION) {
+      return possible(stated);
+    }
+    if (in.readableBytes() < FRAME_AT) {
+      return 0;
+    }
+    if (in.getInt(at + 8) != ActionCodec.NICIRA || in.getInt(at + 12) != SUBTYPE) {
+      return possible(stated);
+    }
+    if (in.readableBytes() < FRAME_AT + PROPERTY_HEADER) {
+      return 0;
+    }
+    int frame = propertyLength(in, at + FRAME_AT);
+    return stated < FRAME_AT + frame ? stated + WRAP : stated;
+  }
+
+  private static int possible(int length) {
+    OpenFlowException.unless(length >= Long.BYTES, "a message has an impossible length");
+    return length;
+  }
+
+  /** A frame's can have wrapped too. It then seems too short for Ethernet. */
+  private static int propertyLength(ByteBuf in, int at) {
+    int stated = in.getUnsignedShort(at + 2);
+    boolean wrapped = in.getUnsignedShort(at) == FRAME && stated < PROPERTY_HEADER + ETHERNET_BYTES;
+    return wrapped ? stated + WRAP : stated;
   }
 
   static Reply read(int xid, ByteBuf in) {
@@ -77,9 +121,9 @@ public record PacketIn(int xid, byte[] frame, Match fields, byte[] note) impleme
     byte[] note = {};
     Match fields = Match.ANY;
     while (in.isReadable()) {
-      int type = in.readUnsignedShort();
-      int length = in.readUnsignedShort();
-      ByteBuf value = in.readSlice(length - 4);
+      int type = in.getUnsignedShort(in.readerIndex());
+      int length = propertyLength(in, in.readerIndex());
+      ByteBuf value = in.readSlice(length).skipBytes(PROPERTY_HEADER);
       in.skipBytes(-length & 7);
       switch (type) {
         case FRAME -> frame = ByteBufUtil.getBytes(value);

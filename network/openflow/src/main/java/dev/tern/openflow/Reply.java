@@ -79,6 +79,23 @@ public sealed interface Reply
   /** A message that a controller may ignore. */
   record Other(int xid, int type) implements Reply {}
 
+  /** No {@link #length} is more. */
+  int MOST_BYTES = 1 << 17;
+
+  /**
+   * The length of the message at the reader index, or 0 if it has not fully arrived. A connection
+   * that is handed packets must go by this, and not by the header.
+   *
+   * @throws OpenFlowException if no message can have that length
+   */
+  static int length(ByteBuf in) {
+    if (in.readableBytes() < Long.BYTES) {
+      return 0;
+    }
+    int length = PacketIn.trueLength(in);
+    return length > in.readableBytes() ? 0 : length;
+  }
+
   /**
    * Reads one whole message, without moving the buffer's reader index.
    *
@@ -89,10 +106,10 @@ public sealed interface Reply
   }
 
   private static Reply readWhole(ByteBuf in) {
+    unless(length(in) == in.writerIndex(), "a message has the wrong length");
     int version = in.readUnsignedByte();
     int type = in.readUnsignedByte();
-    unless(in.readUnsignedShort() == in.writerIndex(), "a message has the wrong length");
-    int xid = in.readInt();
+    int xid = in.skipBytes(Short.BYTES).readInt();
     unless(version == Messages.VERSION || type <= Messages.ERROR, "a message is not OpenFlow 1.5");
     return switch (type) {
       case Messages.BARRIER_REPLY -> new Barrier(xid);

@@ -12,7 +12,6 @@ import dev.tern.universal.Quote;
 import dev.tern.universal.SwitchFeature;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,7 +63,7 @@ final class GuestAnswers {
    */
   private record Known(long mac, long router, int unanswered, long askAt) {}
 
-  private record Wanted(long router, long since, List<PacketIn> packets) {}
+  private record Wanted(long router, long since, WaitingPackets packets) {}
 
   static final int MOST_KNOWN = 16_384;
 
@@ -72,7 +71,6 @@ final class GuestAnswers {
   static final int MOST_OF_A_NETWORK = 1024;
 
   static final int MOST_WANTED = 1024;
-  private static final int MOST_PACKETS = 16;
   private static final int IDLE_SECONDS = 60;
 
   private static final long WAIT_MILLIS = 500;
@@ -144,16 +142,14 @@ final class GuestAnswers {
     }
     Wanted waiting = wanted.get(address);
     if (waiting == null) {
-      waiting = new Wanted(packet.get(Question.ASKING_ROUTER), now, new ArrayList<>());
+      waiting = new Wanted(packet.get(Question.ASKING_ROUTER), now, new WaitingPackets());
       wanted.put(address, waiting);
       ask(address, Headers.BROADCAST, waiting.router);
       if (wanted.size() > MOST_WANTED) {
         wanted.remove(wanted.oldestOfTheLargest());
       }
     }
-    if (waiting.packets.size() < MOST_PACKETS) {
-      waiting.packets.add(packet);
-    }
+    waiting.packets.add(packet);
   }
 
   /** Only the frame's source has been checked, so no MAC within it counts. */
@@ -180,7 +176,7 @@ final class GuestAnswers {
       out.add(address.rule(after));
     }
     if (waiting != null) {
-      waiting.packets.forEach(each -> out.resume(each, Question.NEIGHBOUR_WANTED, each.frame()));
+      waiting.packets.resume(out);
     }
     if (known.beside(address).size() > MOST_OF_A_NETWORK) {
       forget(known.beside(address).getFirst());

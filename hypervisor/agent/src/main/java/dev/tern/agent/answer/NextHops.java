@@ -11,7 +11,6 @@ import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,12 +26,11 @@ import java.util.regex.Pattern;
  * For that, the physical router is learned before any packet needs it.
  */
 final class NextHops {
-  private record Wanted(long since, List<PacketIn> packets) {}
+  private record Wanted(long since, WaitingPackets packets) {}
 
   private record Known(long mac, long heardAt) {}
 
   private static final int MOST_WANTED = 256;
-  private static final int MOST_PACKETS = 16;
   private static final int MOST_KNOWN = 4096;
   private static final long WAIT_MILLIS = 500;
 
@@ -128,15 +126,13 @@ final class NextHops {
       long mac = Headers.mac(Unpooled.wrappedBuffer(packet.frame()), Headers.SOURCE_MAC);
       var sender = new OutsideAddresses.Address(hop.mark(), (int) mac, mac);
       out.toSegment(hop.mark(), hop.question(Headers.BROADCAST, sender));
-      waiting = new Wanted(now, new ArrayList<>());
+      waiting = new Wanted(now, new WaitingPackets());
       wanted.put(hop, waiting);
       if (wanted.size() > MOST_WANTED) {
         wanted.pollFirstEntry();
       }
     }
-    if (waiting.packets.size() < MOST_PACKETS) {
-      waiting.packets.add(packet);
-    }
+    waiting.packets.add(packet);
   }
 
   void found(PacketIn packet, long now) {
@@ -165,7 +161,7 @@ final class NextHops {
     }
     Wanted waiting = wanted.remove(hop);
     if (waiting != null) {
-      waiting.packets.forEach(each -> out.resume(each, Question.NEIGHBOUR_WANTED, each.frame()));
+      waiting.packets.resume(out);
     }
     if (known.size() > MOST_KNOWN) {
       Hop oldest = known.keySet().stream().filter(each -> !isRouter(each)).findFirst().orElse(hop);

@@ -67,7 +67,8 @@ final class QuestionLimits {
 
   /** A port may cause 50,000 copies a second, and send 20 frames however many each makes. */
   private static int microsOfAFlood(PacketIn packet) {
-    return (int) Math.min(50_000, 20L * ByteBuffer.wrap(packet.note()).getInt());
+    int copies = ByteBuffer.wrap(Arrays.copyOf(packet.note(), Integer.BYTES)).getInt();
+    return Math.clamp(20L * copies, 0, 50_000);
   }
 
   /** Any tenant can make its gateway ask, which must cost the physical router nothing. */

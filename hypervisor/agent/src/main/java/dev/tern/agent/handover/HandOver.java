@@ -3,6 +3,7 @@ package dev.tern.agent.handover;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Linux;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.ovs.PacketListener;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.agent.ovs.TableWatch;
 import dev.tern.node.Pause;
@@ -36,7 +37,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class HandOver implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(HandOver.class);
-  private static final int CONNECTION_ID = 0x7e02;
   private static final int XID = 1;
   private static final String TOPIC = "hand-over";
 
@@ -56,7 +56,7 @@ public final class HandOver implements Runnable {
                   .with(MatchField.TUN_ID, 0)
                   .with(MatchField.ETH_TYPE, Frame.ETHER_TYPE)
                   .with(MatchField.ETH_DST, Frame.MAC),
-              new Action.Controller(CONNECTION_ID, "00"))
+              PacketListener.HAND_OVERS.action())
           .encode();
 
   private final LocalSwitch ovs;
@@ -96,7 +96,7 @@ public final class HandOver implements Runnable {
   }
 
   private void serve(SwitchLink link, Netlink tracker) throws IOException {
-    PacketIn.subscribe(link.out(), XID, CONNECTION_ID);
+    PacketListener.HAND_OVERS.subscribe(link, XID);
     var watch =
         new TableWatch(
             link.out(),

@@ -3,6 +3,7 @@ package dev.tern.agent.map;
 import static dev.tern.openflow.MatchField.IN_PORT;
 import static dev.tern.universal.InterfaceMap.MARK;
 
+import dev.tern.agent.ovs.PacketListener;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
@@ -23,9 +24,6 @@ enum Hold {
    */
   SILENT;
 
-  /** The id of the connection that hears such devices. */
-  static final int LISTENER = 0x7e02;
-
   /** The rule that keeps packets from a silent entry. */
   static EncodedRule bar(Entry entry) {
     Match to = Match.ANY.with(MARK, entry.mark()).with(InterfaceMap.ARRIVING, 1);
@@ -37,7 +35,7 @@ enum Hold {
     var rules = new ArrayList<>(entry.rules(Action.resubmit(InterfaceMap.HEAR)));
     rules.add(bar(entry));
     Match from = Match.ANY.with(IN_PORT, entry.number());
-    rules.add(Rule.of(InterfaceMap.HEAR, 0, from, new Action.Controller(LISTENER, "00")).encode());
+    rules.add(Rule.of(InterfaceMap.HEAR, 0, from, PacketListener.SILENT_DEVICES.action()).encode());
     return rules;
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.agent.ovs.Complaints;
+import dev.tern.agent.ovs.PacketListener;
 import dev.tern.agent.ovs.RoundCache;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.agent.ovs.TableWatch;
@@ -96,7 +97,7 @@ final class SwitchView {
     this.tickets = tickets;
     this.complaints = complaints;
     SwitchPort.watchAll(link.out(), READ);
-    PacketIn.subscribe(link.out(), READ, Hold.LISTENER);
+    PacketListener.SILENT_DEVICES.subscribe(link, READ);
     TABLES.forEach(table -> Messages.monitorTable(link.out(), MONITOR, table));
     version =
         new TableWatch(link.out(), InterfaceMap.VERSION, (held, _) -> rollback.tableHas(held));

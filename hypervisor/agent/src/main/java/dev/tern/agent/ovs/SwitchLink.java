@@ -1,7 +1,7 @@
 package dev.tern.agent.ovs;
 
-import dev.tern.node.Framing;
 import dev.tern.openflow.Messages;
+import dev.tern.openflow.OpenFlowException;
 import dev.tern.openflow.Reply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,13 +15,17 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An OpenFlow connection to the local bridge, for one thread. It answers probes by itself. */
 public final class SwitchLink implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(SwitchLink.class);
+
   private final SocketChannel channel;
   private final Selector selector;
   private final SelectionKey key;
-  private final ByteBuffer in = ByteBuffer.allocate(1 << 16).flip();
+  private final ByteBuffer in = ByteBuffer.allocate(Reply.MOST_BYTES).flip();
   private final ByteBuf unsent = Unpooled.buffer();
 
   SwitchLink(Path socket) throws IOException {
@@ -47,6 +51,15 @@ public final class SwitchLink implements Closeable {
   /** The next message, or null if none has come in so long, or by a {@link #wake}. */
   public @Nullable Reply receive(long millis) throws IOException {
     flush();
+    try {
+      return next(millis);
+    } catch (OpenFlowException e) {
+      LOG.warn("the switch cannot be understood, so it is dialled again: {}", e.getMessage());
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private @Nullable Reply next(long millis) throws IOException {
     if (wholeFrame() == 0) {
       if (millis > 0) {
         selector.select(_ -> {}, millis);
@@ -72,7 +85,7 @@ public final class SwitchLink implements Closeable {
   }
 
   private int wholeFrame() {
-    return !in.hasRemaining() ? 0 : Framing.OPENFLOW.wholeFrame(Unpooled.wrappedBuffer(in));
+    return !in.hasRemaining() ? 0 : Reply.length(Unpooled.wrappedBuffer(in));
   }
 
   /** Ends the present wait, or else the next. Any thread may call this. */

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.ovs.PacketListener;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
 import dev.tern.openflow.Action;
@@ -38,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  * complaint only if both ends make it.
  */
 public final class TunnelProbe implements Runnable {
-  private static final int CONNECTION_ID = 0x7e01;
   private static final int XID = 1;
 
   /** A probe passes for ARP, which the rules never send through the tunnel. */
@@ -71,7 +71,7 @@ public final class TunnelProbe implements Runnable {
               Action.move(MatchField.TUN_SRC, TUN_DST),
               Action.set(ETH_DST, ANSWER),
               Action.IN_PORT),
-          rule(ANSWER, new Action.Controller(CONNECTION_ID, "00")));
+          rule(ANSWER, PacketListener.TUNNEL_PROBES.action()));
 
   private final LocalSwitch ovs;
   private final Database database;
@@ -119,7 +119,7 @@ public final class TunnelProbe implements Runnable {
   }
 
   private void probe(SwitchLink link) throws IOException {
-    PacketIn.subscribe(link.out(), XID, CONNECTION_ID);
+    PacketListener.TUNNEL_PROBES.subscribe(link, XID);
     var peers = new TunnelPeers();
     long listAt = System.nanoTime();
     int rules = 0;

@@ -58,6 +58,28 @@ class ResponderTest {
   }
 
   @Test
+  void whateverAFramesLengthOnlyWholeMessagesAreSent() {
+    var random = new Random(1);
+    int handedBack = 0;
+    for (int length = 65_300; length <= 65_515; length++) {
+      for (Question question : Question.values()) {
+        byte[] payload = new byte[length];
+        random.nextBytes(payload);
+        payload[0] = 8; // An echo request.
+        ask(question, Headers.ip(1, 2, 3, 4, 1, Unpooled.wrappedBuffer(payload)));
+        handedBack += out.readableBytes() > length && question == Question.PING_ID ? 1 : 0;
+        while (out.isReadable()) {
+          assertThat(out.getShort(out.readerIndex())).isBetween((short) 0x600, (short) 0x620);
+          int stated = out.getUnsignedShort(out.readerIndex() + 2);
+          assertThat(stated).isBetween(8, out.readableBytes());
+          out.skipBytes(stated);
+        }
+      }
+    }
+    assertThat(handedBack).as("those that fit are handed back").isBetween(50, 150);
+  }
+
+  @Test
   void aTaggedFrameGetsNoAnswer() {
     ask(Question.TOO_LARGE, large(0x8100));
     assertThat(out.isReadable()).isFalse();

@@ -154,7 +154,7 @@ final class Frames {
     ByteBuffer.wrap(fragments[0]).putInt(UDP_AT + 8, Integer.reverseBytes((int) sum.getValue()));
   }
 
-  private static byte[] sealed(byte[] bytes) {
+  static byte[] sealed(byte[] bytes) {
     var frame = ByteBuffer.wrap(bytes);
     int sum = words(bytes, IP_AT, UDP_AT);
     return frame.putShort(IP_AT + 10, (short) ~(sum % 0xffff)).array();
