@@ -136,6 +136,7 @@ public final class Binder implements Runnable {
     LOG.info("serving {}", ovs.bridge());
     var reopener = new Reopener(ovs);
     var latch = new SavedRulesLatch(ovs);
+    var exactFlows = new ExactFlows(ovs, complaints);
     try {
       while (true) {
         boolean news = view.awaitNews();
@@ -143,6 +144,9 @@ public final class Binder implements Runnable {
           news |= woken.getAndSet(false);
           Database.Reading reading = database.reading();
           calledAt = view.called() ? System.nanoTime() : calledAt;
+          if (reading != null) {
+            exactFlows.look(reading.bridge());
+          }
           if (news) {
             look(view, reading, reopener, latch);
             noFlooding.flag(view.takeNewcomers());

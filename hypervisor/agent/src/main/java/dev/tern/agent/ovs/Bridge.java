@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param datapathType {@code system} for the kernel's, and for a local cluster's in user space
  * @param onKernel whether the datapath is known to be the kernel's
+ * @param inUserSpace whether it is known not to be
  * @param protocols the versions of OpenFlow that it is limited to, if any
  * @param flowTables the numbers of the tables that have settings
  * @param geneve the interfaces of any bridge that receive Geneve on the usual UDP port
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Bridge(
     String datapathType,
     boolean onKernel,
+    boolean inUserSpace,
     String failMode,
     List<String> protocols,
     Set<String> flowTables,

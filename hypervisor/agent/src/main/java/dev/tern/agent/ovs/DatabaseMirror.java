@@ -24,8 +24,8 @@ final class DatabaseMirror {
           "Controller", columns("target"),
           "SSL", columns("private_key certificate ca_cert"));
 
-  /** The versions of a datapath that has not started, and of one in user space under any name. */
-  private static final List<String> NO_MODULE = List.of("", "<built-in>");
+  /** The version of a datapath in user space, under any name. One that has not started has none. */
+  private static final String BUILT_IN = "<built-in>";
 
   private final Map<String, JsonNode> bridges = new HashMap<>();
   private final Map<String, List<String>> ports = new HashMap<>();
@@ -76,9 +76,11 @@ final class DatabaseMirror {
             .map(uuid -> listeners.getOrDefault(uuid, ""))
             .toList();
     boolean tls = controllers.stream().anyMatch(target -> target.startsWith("pssl:"));
+    boolean inUserSpace = !(type.isEmpty() || type.equals("system")) || version.equals(BUILT_IN);
     return new Bridge(
         type.isEmpty() ? "system" : type,
-        (type.isEmpty() || type.equals("system")) && !NO_MODULE.contains(version),
+        !inUserSpace && !version.isEmpty(),
+        inUserSpace,
         Datum.text(row.path("fail_mode")),
         Datum.texts(row.path("protocols")),
         Datum.keys(row.path("flow_tables")),

@@ -37,6 +37,7 @@ class UplinksTest {
     return new Bridge(
         "system",
         /* onKernel= */ true,
+        /* inUserSpace= */ false,
         "secure",
         List.of(),
         Set.of(),

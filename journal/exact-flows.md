@@ -1,0 +1,17 @@
+# Exact flows on older user-space switches
+
+[A revoked client could keep its cached flow](bugs/revoked-client-keeps-its-cached-flow.md), since Open vSwitch before 3.1.3 changes the wrong one of two flows that overlap. Debian 12 has 3.1.0, so to require a later release would leave its users exposed.
+
+| Option | Why not |
+| --- | --- |
+| Load the whole remote address again, as 0.7.0 did | It ends this one overlap. Prefix trees, staged look-ups, ranges of ports and base rules that leave all widen later flows too, and nothing could show that the last such place was found |
+| The agent purges the cache after each change | A revocation would be late by the agent's reading, up to 100 ms, and would fail while the agent is down. A busy switch would lose its whole cache several times a second. And [a purge can end these same releases](bugs/purge-in-a-flood-ends-the-switch.md) |
+| Each bundle makes the rules match one more unused bit, so that the switch deletes flows and changes none | It needs new rules in every pass and an edit in every bundle, which is the main job's path. It too empties the cache at each change |
+| **Cache exact flows only** (`upcall/disable-megaflows`) | Chosen |
+
+Only the last was built. Two exact flows are the same or apart, whatever the rules, so it covers every release's rules and every kind of change. It holds while the agent is down. The switch forgets it at a restart, but then passes nothing until an agent has written the map, and that sets it first.
+
+It is done only in user space, and only where `ovs-appctl version` names a release that is not known to be mended. The kernel datapath finds a flow by its id.
+
+**Cost.** On those switches each connection has flows of its own again, and its first packets are translated. It applies to all bridges of that `ovs-vswitchd`. Each start of the agent empties the cache once.
+The forwarding tests turn wide flows back on whenever they empty the cache, since those are harder on the rules. Once, with exact flows, `ConnectionsTest`, `NoisyNeighbourTest`, `WideFloodTest` and `SwitchCachesTest` passed, but for the one that counts flows.
