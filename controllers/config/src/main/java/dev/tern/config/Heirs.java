@@ -51,6 +51,7 @@ final class Heirs {
     for (Heir heir : heirs) {
       state.numbers.addresses.registeredAgain(heir.node.datapathId(), group);
       state.numbers.ranges.registeredAgain(heir.node.datapathId(), group);
+      state.numbers.segments.registeredAgain(heir.node.datapathId(), group);
     }
     for (ReleasedOfports released :
         heirs.isEmpty() ? List.<ReleasedOfports>of() : state.numbers.released()) {

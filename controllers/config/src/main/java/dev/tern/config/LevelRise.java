@@ -1,5 +1,6 @@
 package dev.tern.config;
 
+import dev.tern.config.change.OlderSegments;
 import dev.tern.config.change.SeatAllocator;
 import dev.tern.config.field.Limits;
 import dev.tern.config.numbers.ReleasedOfports;
@@ -75,6 +76,14 @@ final class LevelRise {
       state.numbers.tenures.pastTheFirstRound().forEach(group::renewTenures);
       // Until 0.7.0, a made-up event cursor could have groups recorded that were yet to come.
       state.installed.endAt(state.position.group());
+    }
+    if (Feature.SEGMENT_OWNERS.comesBetween(before, level)
+        && Feature.PROVIDER_NETWORKS.at(before)) {
+      OlderSegments.listPairs(state);
+      // After a restore, an operator's word counts for more than what the backup awaited.
+      if (!fresh) {
+        OlderSegments.holdForLaggards(state);
+      }
     }
     if (fresh) {
       distrustNumbers();

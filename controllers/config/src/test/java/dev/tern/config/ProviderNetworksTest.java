@@ -65,7 +65,7 @@ class ProviderNetworksTest {
         .extracting("label", "vlan")
         .containsExactly("uplink/other", 101);
 
-    driver.accept("patch external_network v200 {vlan: 100}");
+    driver.accept("patch external_network v200 {vlan: 100, tenants: ['acme', 'bolt']}");
     driver.settle(driver.key("switch hv-2"));
     assertThat(driver.refuse("put floating_ip bolt/f {external_network: 'v200', ip: '192.0.2.8'}"))
         .contains("another tenant had 192.0.2.8");

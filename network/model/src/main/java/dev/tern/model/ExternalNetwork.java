@@ -112,6 +112,11 @@ public record ExternalNetwork(
     return label(physicalNetwork);
   }
 
+  /** Its {@link PhysicalSegment#id}. */
+  public long segment() {
+    return PhysicalSegment.id(label(), vlan);
+  }
+
   public static String label(String physicalNetwork) {
     return "uplink/" + physicalNetwork;
   }

@@ -32,6 +32,11 @@ public record OutsideAddress(
     return at == null ? List.of() : List.of(at);
   }
 
+  /** Its {@link PhysicalSegment#id}. */
+  public long segment() {
+    return PhysicalSegment.id(label, vlan);
+  }
+
   public OutsideAddress withIp(int other) {
     return new OutsideAddress(network, label, cidr, gatewayIp, mtu, other, at, firstRange, vlan);
   }

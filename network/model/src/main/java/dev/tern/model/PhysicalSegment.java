@@ -1,5 +1,6 @@
 package dev.tern.model;
 
+import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,15 @@ public record PhysicalSegment(
     ExternalNetwork.Range6 six = network.range6();
     return new PhysicalSegment(
         network.key(), network.label(), network.vlan(), six == null ? null : six.gatewayIp());
+  }
+
+  /** A hash that stands for the physical network and the VLAN. It is stored. */
+  public static long id(String label, int vlan) {
+    return Digests.HASH.hashCharsToLong(vlan + label);
+  }
+
+  public long id() {
+    return id(label, vlan);
   }
 
   /** Guests know their IPv6 router by a link-local address, which Tern makes up if need be. */

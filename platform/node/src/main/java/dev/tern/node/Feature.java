@@ -111,7 +111,8 @@ public enum Feature {
   TENURE_ROUNDS(FeatureLevel.STEADY),
 
   EXISTING_FLOATING_IPS_PUT_BACK(FeatureLevel.STRICT),
-  KEPT_SHORTFALLS(FeatureLevel.STRICT);
+  KEPT_SHORTFALLS(FeatureLevel.STRICT),
+  SEGMENT_OWNERS(FeatureLevel.STRICT);
 
   private final int since;
 

@@ -40,6 +40,9 @@ final class AddressGuard {
     ReleasedAddresses released = state.numbers.addresses;
     return released.holder(ip, tenant) != null
         || restOfHeldRange(network, ip) > 0
+        || SegmentRanges.taking(
+                state.numbers.segments.released(), network.segment(), network, ip, tenant)
+            != null
         || (Feature.PROVIDER_NETWORKS.at(level)
             && released.holder(ReleasedAddresses.standIn(network, IpAddress.v4(ip)), tenant)
                 != null);
@@ -145,7 +148,13 @@ final class AddressGuard {
         datapath);
   }
 
-  private Refusal unsettled(String reason, @Nullable Long datapath) {
+  static Refusal passesInOneChange(String what) {
+    return new Refusal(
+        Code.CONFLICT,
+        what + " passes from one tenant to another; release it in an earlier change");
+  }
+
+  Refusal unsettled(String reason, @Nullable Long datapath) {
     Switch node = datapath == null ? null : state.switchWith(datapath);
     if (node == null) {
       return new Refusal(Code.UNSETTLED, reason);

@@ -12,6 +12,7 @@ import dev.tern.config.store.Store;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.ExternalNetwork.Range;
+import dev.tern.model.Kind;
 import dev.tern.model.Network;
 import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
@@ -61,7 +62,7 @@ public record AddressUse(long first, long count, Status status, @Nullable Resour
     List<AddressUse> runs = new ArrayList<>();
     for (long first : edges.headSet(edges.last())) {
       int ip = (int) first;
-      ResourceName holder = holders.get(ip);
+      ResourceName holder = holders.containsKey(ip) ? holders.get(ip) : lister(state, network, ip);
       if (network.rangeOf(ip).isPresent()) {
         boolean held = allHeld || guard.holds(network, ip, Resource.NO_KEY);
         Status status = holder != null ? Status.USED : held ? Status.HELD : Status.FREE;
@@ -72,6 +73,14 @@ public record AddressUse(long first, long count, Status status, @Nullable Resour
       }
     }
     return runs;
+  }
+
+  /** A port that has the address as a pair. */
+  private static @Nullable ResourceName lister(State state, ExternalNetwork network, int ip) {
+    var pair =
+        SegmentRanges.taking(
+            state.numbers.segments.listed(), network.segment(), network, ip, Resource.NO_KEY);
+    return pair == null ? null : state.store.nameOf(state.store.get(Kind.PORT, (int) pair.by()));
   }
 
   /** A provider network leads to its subnets, and those to their ports. */
@@ -97,7 +106,8 @@ public record AddressUse(long first, long count, Status status, @Nullable Resour
       cutAround(single(range.cidr().base()), edges);
       cutAround(single(range.cidr().base() | ~range.cidr().mask()), edges);
     }
-    state.numbers.addresses.all().forEach(ip -> cutAround(single(ip), edges));
+    state.numbers.addresses.releases().forEach(each -> cutAround(single(each.ip()), edges));
+    state.numbers.segments.rangesOn(network.segment()).forEach(range -> cutAround(range, edges));
     for (Held held : state.numbers.ranges.in(network, state.store, _ -> false)) {
       cutAround(held.range(), edges);
     }

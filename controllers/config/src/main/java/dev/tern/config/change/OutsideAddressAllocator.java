@@ -56,6 +56,7 @@ final class OutsideAddressAllocator {
   /** In place of a tenant: external networks may overlap. */
   private static final int SEVERAL = -1;
 
+  private final State state;
   private final Store store;
   private final ReleasedAddresses released;
   private final AddressGuard guard;
@@ -76,8 +77,10 @@ final class OutsideAddressAllocator {
   private final SmallMap vacated = new SmallMap();
 
   private @Nullable Prefixes prefixes;
+  private @Nullable SegmentGuard segments;
 
   OutsideAddressAllocator(State state, Drafts drafts, @Nullable SeatAllocator seatAllocator) {
+    this.state = state;
     this.store = state.store;
     this.released = state.numbers.addresses;
     this.guard = new AddressGuard(state, drafts.byOperator());
@@ -88,6 +91,7 @@ final class OutsideAddressAllocator {
 
   /** Notes the drafts' addresses, while the store is still as it was before the change. */
   void vacate() {
+    segments = SegmentGuard.ifNeeded(state, drafts, guard);
     for (int i = 0; Feature.HELD_OUTSIDE_ADDRESSES.at(level) && i < drafts.all().size(); i++) {
       Resource old = drafts.all().get(i).before;
       List<ReleasedAddresses.Guarded> guarded = ReleasedAddresses.guardedOf(old, level);
@@ -102,9 +106,19 @@ final class OutsideAddressAllocator {
     }
   }
 
+  /** Call once the store has the change's end state. */
+  void checkSegments() {
+    if (segments != null) {
+      segments.check();
+    }
+  }
+
   /** Releases the addresses that have left their gateways. */
   void commit(long group) {
     guard.commit(drafts, group);
+    if (segments != null) {
+      segments.commit();
+    }
     if (vacated.size() > 0) {
       released.release(drafts.all(), datapaths, group, level);
     }
@@ -143,7 +157,8 @@ final class OutsideAddressAllocator {
     Integer ip = it.fields().get(address);
     boolean had = old != null && ip != null && old.ip() == ip;
     boolean moved = old != null && old.network() != network.key();
-    boolean vouched = drafts.byOperator();
+    boolean vouched =
+        vouches(it.namesOutside() || (old != null && had && old.segment() == network.segment()));
     if (ip == null || (had && moved && !serves(network, ip) && !it.draft().namesOutside)) {
       vouched = false;
       ip = allocate(it, network, network.ranges(), reference);
@@ -180,10 +195,20 @@ final class OutsideAddressAllocator {
             && old.vlan() == network.vlan();
     if (!had) {
       checkPassing(
-          network, ip, Addresses.ip(ip), it.tenant(), SubnetSchema.GATEWAY_IP, drafts.byOperator());
+          network,
+          ip,
+          Addresses.ip(ip),
+          it.tenant(),
+          SubnetSchema.GATEWAY_IP,
+          vouches(it.gives(SubnetSchema.GATEWAY_IP)));
       checkGuests(network, IpAddress.v4(ip), it.tenant(), SubnetSchema.GATEWAY_IP);
     }
     return outsideAddress(network, range, ip, place(it, network, had ? old : null));
+  }
+
+  /** Whether the address has an operator's word. One that the change allocates has not. */
+  boolean vouches(boolean named) {
+    return drafts.byOperator() && (named || !Feature.SEGMENT_OWNERS.at(level));
   }
 
   /** A free address for a port on the network, in the range of its subnet. */
@@ -245,10 +270,7 @@ final class OutsideAddressAllocator {
 
   private void checkVacated(int ip, String spelled, int tenant, Field<?> field) {
     if (vacated.getOrDefault(ip, tenant) != tenant) {
-      throw new Refusal(
-              Problem.Code.CONFLICT,
-              spelled + " passes from one tenant to another; release it in an earlier change")
-          .in(field);
+      throw AddressGuard.passesInOneChange(spelled).in(field);
     }
   }
 
@@ -329,7 +351,10 @@ final class OutsideAddressAllocator {
     VACATED_AND_HELD
   }
 
-  private record Search(int network, Cidr pool, Skipping skipping) {}
+  /**
+   * @param tenant whose search it is, if that makes a difference
+   */
+  private record Search(int network, Cidr pool, Skipping skipping, int tenant) {}
 
   /** What the change itself gives up comes last, since only its own tenant may take that. */
   private int allocate(Written it, ExternalNetwork network, List<Range> ranges, Field<?> field) {
@@ -382,19 +407,24 @@ final class OutsideAddressAllocator {
     Cidr pool = range.pool();
     long start = Digests.HASH.hashLongLongToLong(it.revision(), it.key()) & (pool.size() - 1);
     rings = rings == null ? new HashMap<>() : rings;
+    int tenant = segments != null && skipping == Skipping.NOTHING ? it.tenant() : Resource.NO_KEY;
+    var search = new Search(network.key(), pool, skipping, tenant);
     long offset =
         rings
-            .computeIfAbsent(
-                new Search(network.key(), pool, skipping), _ -> new FillingRing(pool.size()))
+            .computeIfAbsent(search, _ -> new FillingRing(pool.size()))
             .firstFree(
-                start, at -> at + unusableFrom(network, range, pool.base() | (int) at, skipping));
+                start, at -> at + unusableFrom(network, range, pool.base() | (int) at, search));
     return offset == FillingRing.FULL ? null : pool.base() | (int) offset;
   }
 
   /** How many addresses in a row are known not to be free. */
-  private long unusableFrom(ExternalNetwork network, Range range, int ip, Skipping skipping) {
+  private long unusableFrom(ExternalNetwork network, Range range, int ip, Search search) {
+    Skipping skipping = search.skipping;
     long held = skipping == Skipping.VACATED_AND_HELD ? guard.restOfHeldRange(network, ip) : 0;
-    return held > 0 || isFree(network, range, ip, skipping) ? held : 1;
+    if (held > 0 || !isFree(network, range, ip, skipping)) {
+      return Math.max(held, 1);
+    }
+    return segments == null ? 0 : segments.restOfSkipped(network, ip, skipping, search.tenant);
   }
 
   private boolean isFree(ExternalNetwork network, Range range, int ip, Skipping skipping) {

@@ -264,6 +264,7 @@ final class PortAllocator {
         low += 0x9e3779b1;
       }
       draft.set(draft.fields().with(PortSchema.MAC, mac(low)));
+      draft.macAllocated = true;
     }
     if (draft.fields().get(PortSchema.OFPORT) == null && port.switchKey != Resource.NO_KEY) {
       skipLimit.renew();

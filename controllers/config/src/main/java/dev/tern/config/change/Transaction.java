@@ -131,6 +131,7 @@ public final class Transaction {
       edit.putIn(
           new Resolver(
               store, drafts, group, revision, levels.current(), outsideAddresses, new HashMap<>()));
+      outsideAddresses.checkSegments();
       if (levels.has(Feature.CHECKED_INTERFACE_MARKS)) {
         state.marks.check(drafts.of(Kind.PORT));
       }

@@ -166,8 +166,25 @@ record Writing(Resolver resolver, Draft draft, int tenant, long revision) implem
     if (ip.isV6()) {
       addresses.checkGuests(segment, ip, tenant, field);
     } else {
-      addresses.checkReleased(segment, ip.toInt(), tenant, field, byOperator());
+      addresses.checkReleased(segment, ip.toInt(), tenant, field, addresses.vouches(gives(field)));
     }
+  }
+
+  /** Whether an operation gave this address. */
+  boolean gives(Field<?> address) {
+    return (draft.pinned & address.bit()) != 0;
+  }
+
+  @Override
+  public boolean isAllocated(long mac) {
+    if ((mac & ~0xffff_ffffL) != Port.ALLOCATED_MACS) {
+      return false;
+    }
+    return !Feature.SEGMENT_OWNERS.at(level())
+        || draft.macAllocated
+        || mac == PortAllocator.mac(draft.key)
+        || (resolver.drafts().planned && isNamed())
+        || (continued() instanceof Port old && old.segment() != null && old.mac() == mac);
   }
 
   @Override

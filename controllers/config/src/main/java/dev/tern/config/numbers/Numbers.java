@@ -37,6 +37,7 @@ public final class Numbers {
   public final Seats seats;
   public final ReleasedAddresses addresses;
   public final HeldRanges ranges;
+  public final SegmentOwners segments;
   public final FreedAhead freedKeys;
   public final Tenures tenures;
   private final Map<Kind, KeySpace> spaces;
@@ -49,6 +50,7 @@ public final class Numbers {
         new Seats(),
         new ReleasedAddresses(),
         new HeldRanges(),
+        new SegmentOwners(),
         new FreedAhead(),
         new Tenures(new Cursors()),
         spaces(kind -> new KeySpace(kind == Kind.NETWORK ? LAST_VNI : Integer.MAX_VALUE)));
@@ -61,6 +63,7 @@ public final class Numbers {
       Seats seats,
       ReleasedAddresses addresses,
       HeldRanges ranges,
+      SegmentOwners segments,
       FreedAhead freedKeys,
       Tenures tenures,
       Map<Kind, KeySpace> spaces) {
@@ -70,6 +73,7 @@ public final class Numbers {
     this.seats = seats;
     this.addresses = addresses;
     this.ranges = ranges;
+    this.segments = segments;
     this.freedKeys = freedKeys;
     this.tenures = tenures;
     this.spaces = spaces;
@@ -185,6 +189,7 @@ public final class Numbers {
         || seats.released.awaitsSettling()
         || addresses.awaitsSettling()
         || ranges.awaitsSettling()
+        || segments.awaitsSettling()
         || spaces.values().stream().anyMatch(KeySpace::awaitsSettling);
   }
 
@@ -196,6 +201,7 @@ public final class Numbers {
         seats.copy(),
         addresses.copy(),
         ranges.copy(),
+        segments.copy(),
         freedKeys.copy(),
         tenures.copy(),
         spaces(kind -> keys(kind).copy()));

@@ -20,18 +20,15 @@ import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.TreePMap;
 
 /**
  * Keeps an outside address from passing to another tenant while a gateway may still hold the old
@@ -53,8 +50,11 @@ public final class ReleasedAddresses implements Section {
 
   private static final Cidr STAND_INS = new Cidr(0xe000_0000, 4);
 
-  /** By datapath, and then by {@link #place}, the group that took the address from it. */
-  private TreePMap<Long, TreePMap<Long, Long>> byDatapath = TreePMap.empty();
+  /** The values are {@link #place}s. */
+  private UnconfirmedReleases<Long> released = new UnconfirmedReleases<>();
+
+  /** An address, or its stand-in, that this group took from a datapath. */
+  public record Release(long datapath, int ip, int tenant, long group) {}
 
   /**
    * An IPv6 prefix is guarded as this multicast address, which no host has. Two prefixes of one /36
@@ -70,16 +70,15 @@ public final class ReleasedAddresses implements Section {
 
   /**
    * A provider network's addresses stand for themselves only on their segment, since many VLANs
-   * have the same private ones.
+   * have the same private ones. From level 10 on, the {@link SegmentOwners} have them instead.
    */
-  private static int standIn(String label, int vlan, IpAddress ip) {
-    long segment = Digests.HASH.hashCharsToLong(vlan + label);
+  public static int standIn(long segment, IpAddress ip) {
     long hash = Digests.HASH.hashLongLongLongToLong(segment, ip.high(), ip.low());
     return STAND_INS.base() | ((int) hash & ~STAND_INS.mask());
   }
 
   public static int standIn(ExternalNetwork network, IpAddress ip) {
-    return standIn(network.label(), network.vlan(), ip);
+    return standIn(network.segment(), ip);
   }
 
   /** Those under which the prefix may have been released, at this level or an earlier one. */
@@ -96,26 +95,30 @@ public final class ReleasedAddresses implements Section {
 
   public static List<Guarded> guardedOf(@Nullable Resource resource, int level) {
     if (resource instanceof Port port) {
-      return port.segment() == null ? List.of() : guardedOf(port, port.segment());
+      return port.segment() == null || Feature.SEGMENT_OWNERS.at(level)
+          ? List.of()
+          : guardedOf(port, port.segment());
     }
     Subnet subnet = resource instanceof Subnet it ? it : null;
     Subnet.Outside outside = subnet == null ? null : subnet.outside();
     OutsideAddress own = outside == null ? OutsideAddress.of(resource) : outside.outsideAddress();
-    if (own == null || own.at() == null) {
+    if (own == null
+        || own.at() == null
+        || (subnet != null && outside == null && Feature.SEGMENT_OWNERS.at(level))) {
       return List.of();
     }
     int ip =
         subnet == null
             ? own.ip()
             : outside == null
-                ? standIn(own.label(), own.vlan(), IpAddress.v4(own.ip()))
+                ? standIn(own.segment(), IpAddress.v4(own.ip()))
                 : standIn(requireNonNull(subnet.cidr6()), level);
     return List.of(new Guarded(ip, own.at().switchKey()));
   }
 
   private static List<Guarded> guardedOf(Port port, PhysicalSegment on) {
     return Stream.concat(Stream.of(IpAddress.v4(port.ip())), Stream.ofNullable(port.ip6()))
-        .map(ip -> standIn(on.label(), on.vlan(), ip))
+        .map(ip -> standIn(on.id(), ip))
         .flatMap(ip -> port.bindings().stream().map(at -> new Guarded(ip, at.switchKey())))
         .toList();
   }
@@ -188,15 +191,11 @@ public final class ReleasedAddresses implements Section {
 
   /** Whether one of the network's gateways has yet to confirm a new history. */
   public boolean anyLost(ExternalNetwork network) {
-    return byDatapath.values().stream()
-        .anyMatch(held -> held.containsKey(place(ANY_LOST, network.key())));
+    return has(place(ANY_LOST, network.key()));
   }
 
   private void release(long datapath, int ip, int tenant, long group) {
-    byDatapath =
-        byDatapath.plus(
-            datapath,
-            byDatapath.getOrDefault(datapath, TreePMap.empty()).plus(place(ip, tenant), group));
+    released = released.with(place(ip, tenant), datapath, group);
   }
 
   /**
@@ -204,86 +203,70 @@ public final class ReleasedAddresses implements Section {
    * network's free addresses.
    */
   public boolean allUnsettled(ExternalNetwork network) {
-    return byDatapath.values().stream()
-        .anyMatch(held -> held.containsKey(place(ANY_ADDRESS, network.key())));
+    return has(place(ANY_ADDRESS, network.key()));
+  }
+
+  private boolean has(long place) {
+    Holding<Long> next = released.all().ceiling(Holding.before(place));
+    return next != null && next.value() == place;
   }
 
   /** Takes out the entries that stand for a whole network, and passes each on with its group. */
   void takeWholeNetworks(Store store, ObjLongConsumer<HeldRanges.Held> action) {
-    byDatapath.forEach(
-        (datapath, held) -> {
-          var left = new TreeMap<>(held);
-          for (int any : List.of(ANY_ADDRESS, ANY_LOST)) {
-            var whole = left.subMap(place(any, 0), true, place(any, Integer.MAX_VALUE), true);
-            whole.forEach(
-                (place, group) -> {
-                  Cidr range =
-                      store.find(Kind.EXTERNAL_NETWORK, place.intValue())
-                              instanceof ExternalNetwork network
-                          ? network.cidr()
-                          : new Cidr(0, 0);
-                  action.accept(new HeldRanges.Held(datapath, range, any == ANY_LOST), group);
-                });
-            whole.clear();
-          }
-          replace(datapath, left);
-        });
-  }
-
-  /** A datapath that may still hold the address for another tenant, or null. */
-  public @Nullable Long holder(int ip, int taker) {
-    for (var each : byDatapath.entrySet()) {
-      TreePMap<Long, Long> held = each.getValue();
-      Long first = held.ceilingKey(place(ip, 0));
-      Long other = first != null && first == place(ip, taker) ? held.higherKey(first) : first;
-      if (other != null && other >> Integer.SIZE == ip) {
-        return each.getKey();
+    List<Release> all = releases();
+    for (int any : List.of(ANY_ADDRESS, ANY_LOST)) {
+      for (Release each : all.stream().filter(it -> it.ip == any).toList()) {
+        Cidr range =
+            store.find(Kind.EXTERNAL_NETWORK, each.tenant) instanceof ExternalNetwork network
+                ? network.cidr()
+                : new Cidr(0, 0);
+        action.accept(new HeldRanges.Held(each.datapath, range, any == ANY_LOST), each.group);
       }
     }
-    return null;
+    released = new UnconfirmedReleases<>();
+    all.stream()
+        .filter(it -> it.ip != ANY_ADDRESS && it.ip != ANY_LOST)
+        .forEach(it -> release(it.datapath, it.ip, it.tenant, it.group));
   }
 
-  /** Each address that some datapath may still hold, perhaps more than once. */
-  public IntStream all() {
-    return byDatapath.values().stream()
-        .flatMap(held -> held.keySet().stream())
-        .mapToInt(place -> (int) (place >> Integer.SIZE));
+  /** The lowest datapath that may still hold the address for another tenant, or null. */
+  public @Nullable Long holder(int ip, int taker) {
+    var all = released.all();
+    Long lowest = null;
+    for (Holding<Long> each = all.ceiling(Holding.before(place(ip, 0)));
+        each != null && each.value() >> Integer.SIZE == ip;
+        each = all.higher(Holding.after(each.value()))) {
+      if (each.value() != place(ip, taker) && (lowest == null || each.by() < lowest)) {
+        lowest = each.by();
+      }
+    }
+    return lowest;
+  }
+
+  /** By datapath, and then by address and tenant. */
+  public List<Release> releases() {
+    return released.groups().entrySet().stream()
+        .map(
+            each -> {
+              long place = each.getKey().value();
+              return new Release(
+                  each.getKey().by(), (int) (place >> Integer.SIZE), (int) place, each.getValue());
+            })
+        .sorted(Comparator.comparingLong(Release::datapath))
+        .toList();
   }
 
   public void settle(long group, Map<Long, Long> lagging) {
-    byDatapath.forEach(
-        (datapath, held) -> {
-          long through = lagging.getOrDefault(datapath, group);
-          if (held.values().stream().anyMatch(at -> at <= through)) {
-            rewrite(datapath, at -> at <= through ? 0 : at);
-          }
-        });
+    released = released.settled(group, lagging);
   }
 
   /** As for {@link ReleasedOfports#registeredAgain}. */
   public void registeredAgain(long datapath, long group) {
-    rewrite(datapath, _ -> group);
-  }
-
-  /** Gives each of the datapath's releases another group, or drops it for 0. */
-  private void rewrite(long datapath, LongUnaryOperator groups) {
-    var left = new TreeMap<Long, Long>();
-    byDatapath
-        .getOrDefault(datapath, TreePMap.empty())
-        .forEach((place, group) -> left.put(place, groups.applyAsLong(group)));
-    left.values().removeIf(group -> group == 0);
-    replace(datapath, left);
-  }
-
-  private void replace(long datapath, SortedMap<Long, Long> left) {
-    byDatapath =
-        left.isEmpty()
-            ? byDatapath.minus(datapath)
-            : byDatapath.plus(datapath, TreePMap.fromSortedMap(left));
+    released = released.regrouped(datapath, _ -> group);
   }
 
   boolean awaitsSettling() {
-    return !byDatapath.isEmpty();
+    return !released.isEmpty();
   }
 
   private static long place(int ip, int tenant) {
@@ -292,20 +275,22 @@ public final class ReleasedAddresses implements Section {
 
   ReleasedAddresses copy() {
     var copy = new ReleasedAddresses();
-    copy.byDatapath = byDatapath;
+    copy.released = released;
     return copy;
   }
 
   @Override
   public List<Consumer<ByteBuf>> capture() {
-    var frozen = byDatapath;
+    ReleasedAddresses frozen = copy();
     return List.of(
         out ->
-            frozen.forEach(
-                (datapath, held) ->
-                    held.forEach(
-                        (place, group) ->
-                            out.writeLong(datapath).writeLong(place).writeLong(group))));
+            frozen
+                .releases()
+                .forEach(
+                    it ->
+                        out.writeLong(it.datapath)
+                            .writeLong(place(it.ip, it.tenant))
+                            .writeLong(it.group)));
   }
 
   @Override

@@ -21,7 +21,6 @@ import dev.tern.model.ExternalNetwork.Range6;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Network;
-import dev.tern.node.Digests;
 import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
@@ -310,13 +309,12 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
 
   @Override
   List<Claim> claims(ExternalNetwork network, Resources others) {
-    long segment = Digests.HASH.hashCharsToLong(network.vlan() + network.label());
     return Stream.concat(
             network.ranges().stream()
                 .map(
                     range ->
                         OutsideAddressFields.ADDRESSES.claim(network.key(), range.gatewayIp())),
-            Stream.of(SEGMENTS.claim(Unique.CLUSTER, segment)))
+            Stream.of(SEGMENTS.claim(Unique.CLUSTER, network.segment())))
         .toList();
   }
 }

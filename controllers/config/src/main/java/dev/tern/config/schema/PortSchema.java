@@ -129,7 +129,7 @@ public final class PortSchema extends Schema<Port> {
           .column(4)
           .about(
               "Set by operators. The port's tenant can then neither enable nor delete it. Kept if left out.");
-  static final Field<List<Fields>> PAIRS =
+  public static final Field<List<Fields>> PAIRS =
       FIELDS
           .objects(
               8,
@@ -289,7 +289,7 @@ public final class PortSchema extends Schema<Port> {
   /** These two are among all that use an external network. */
   public static final Unique SEGMENT_MACS = new Unique(MAC, Addresses::mac);
 
-  private static final Unique SEGMENT_IPS6 = new Unique(IP6, _ -> "this address");
+  public static final Unique SEGMENT_IPS6 = new Unique(IP6, _ -> "this address");
 
   /** A hash stands for the id. */
   private static final Unique IFACE_IDS = new Unique(IFACE_ID, _ -> "this id");
@@ -340,6 +340,13 @@ public final class PortSchema extends Schema<Port> {
             /* holder= */ 0,
             ProviderNetworks.segmentOfPort(it),
             link));
+  }
+
+  /** The ranges of the pairs among a port's fields. */
+  public static List<Cidr> pairsOf(Fields port) {
+    return port.getOr(PAIRS, List.of()).stream()
+        .map(pair -> pair.require(AddressPairs.IP))
+        .toList();
   }
 
   private static LinkLayer link(Written it) {

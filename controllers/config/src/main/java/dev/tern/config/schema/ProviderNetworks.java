@@ -126,7 +126,7 @@ final class ProviderNetworks {
       it.checkReleased(outside, IpAddress.v4(ip), PortSchema.IP);
     }
     long mac = it.get(PortSchema.MAC);
-    if ((old == null || old.mac() != mac) && (mac & ~0xffff_ffffL) != Port.ALLOCATED_MACS) {
+    if ((old == null || old.mac() != mac) && !it.isAllocated(mac)) {
       needOperator(it, "a MAC", PortSchema.MAC);
     }
     IpAddress ip6 = it.fields().get(PortSchema.IP6);

@@ -143,8 +143,7 @@ public final class SubnetSchema extends Schema<Subnet> {
               "On a provider network, the switch on which its router meets the physical machines.");
 
   /** An external network's own router, where a subnet's router is that. */
-  private static final Unique SEGMENT_ROUTERS =
-      new Unique(GATEWAY_IP, ip -> Addresses.ip((int) ip));
+  public static final Unique SEGMENT_ROUTERS = new Unique(GATEWAY_IP, ip -> Addresses.ip((int) ip));
 
   /** The high half of a /64: in a network, in a router, and if it is public, in the cluster. */
   public static final Unique PREFIXES =

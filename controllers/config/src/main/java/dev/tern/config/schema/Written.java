@@ -104,6 +104,9 @@ public interface Written {
 
   boolean byOperator();
 
+  /** Whether Tern gave the port this MAC: now, or earlier, as far as that can be told. */
+  boolean isAllocated(long mac);
+
   /** Gives a subnet's router this address on its physical segment, and a gateway. */
   OutsideAddress routerOnSegment(ExternalNetwork segment, ExternalNetwork.Range range, int ip);
 

@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Image {
   static final int MAGIC = 0x54434647;
-  private static final int VERSION = 9;
+  private static final int VERSION = 10;
   private static final int RESOURCES_PER_BLOCK = 1_024;
   private static final long PART_MILLIS = 5_000;
 

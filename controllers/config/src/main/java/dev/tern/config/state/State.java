@@ -108,6 +108,7 @@ public final class State {
     sections.put(21, numbers.freedKeys);
     sections.put(22, numbers.seats.freed);
     sections.put(23, numbers.tenures);
+    sections.put(24, numbers.segments);
     sections.put(45, new InstalledSection(installed));
     sections.put(46, new LostRulesSection(installed.lost));
     sections.put(30, map);
@@ -143,6 +144,7 @@ public final class State {
       }
       numbers.addresses.settle(group, byDatapath);
       numbers.ranges.settle(group, byDatapath);
+      numbers.segments.settle(group, byDatapath);
       if (lagging.isEmpty() || levels.has(Feature.KEYS_SETTLE_BESIDE_LAGGARDS)) {
         long everywhere = byDatapath.values().stream().reduce(group, Math::min);
         numbers.settleKeys(everywhere);

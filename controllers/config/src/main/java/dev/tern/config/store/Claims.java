@@ -3,6 +3,7 @@ package dev.tern.config.store;
 import dev.tern.config.table.SharedTable;
 import dev.tern.model.Resource;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /**
  * Who has each value, in a table for each scope: for one {@code Unique}, or for references. An
@@ -28,6 +29,13 @@ final class Claims {
   /** Passes on the scope's owners, in no order. */
   void forEachOwner(long scope, LongConsumer action) {
     in(scope).forEachNumber((_, owner) -> action.accept(owner));
+  }
+
+  /** The scope's values, in no order. */
+  LongStream values(long scope) {
+    LongStream.Builder values = LongStream.builder();
+    in(scope).forEachNumber((value, _) -> values.add(value));
+    return values.build();
   }
 
   /** Gives the value to the owner. {@link Resource#NO_KEY} frees it. */

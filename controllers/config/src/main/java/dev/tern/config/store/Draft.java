@@ -37,6 +37,9 @@ public final class Draft {
   /** The bits of the kept fields that give way if they are not valid where the port has gone. */
   public long loose;
 
+  /** The change has allocated its MAC. */
+  public boolean macAllocated;
+
   /** Its address comes from a subnet move. */
   public boolean shifted;
 

@@ -216,6 +216,11 @@ public final class Store implements Resources {
     return claims[claim.unique().index].touch(claim.scope(), claim.value());
   }
 
+  /** Whose the resource with this {@link #id} is. It decodes nothing. */
+  public int tenantOf(long id) {
+    return holdingsWith(kindOf(id), (int) id).key;
+  }
+
   private TenantResources holdingsWith(Kind kind, int key) {
     long tenant = tenantByKey.get(index(kind)).number(key);
     return tenant == 0 ? NOTHING : holdings((int) (tenant - 1));
@@ -455,6 +460,15 @@ public final class Store implements Resources {
     }
     long owner = ownerId(claim);
     return owner == Resource.NO_KEY ? null : get(owner);
+  }
+
+  /** The values that are taken in a scope, which is neither a switch nor in a tenant. */
+  public LongStream claimed(Unique unique, int scope) {
+    return claims[unique.index].values(scope);
+  }
+
+  public int countClaims(Unique unique, int scope) {
+    return claims[unique.index].count(scope);
   }
 
   private long ownerId(Claim claim) {
