@@ -46,8 +46,8 @@ A rule that takes the frame clears every register in a clone, and leaves the mar
 | Let the agent's frames enter at table 0 | It would hear its own announcements and claims |
 
 Addresses and MACs are claimed in the external network's scope, beside floating IPs. A released address waits for the port's switches, as a floating IP's does for its gateway.
-The first build guarded a whole segment, which ruled out sharing. The second went by the address alone, as gateways do, but then one dead hypervisor would have held 10.0.0.5 on every VLAN. Now a hash of segment and address stands in.
-A pair may be anybody's address, so only operators may give one. Ports that share an address on one switch each get the request for it, by their slots.
+The first build guarded a whole segment, which ruled out sharing. The second went by the address alone, as gateways do, but then one dead hypervisor would have held 10.0.0.5 on every VLAN. At level 9 a hash of segment and address stands in, and [from level 10](segment-owners.md) the address itself is kept.
+A pair may be a machine's address, so only operators may give one. Ports that share an address on one switch each get the request for it, by their slots.
 
 ## Routers
 
@@ -88,4 +88,3 @@ A UDP flow that the groups allow in both directions is still contested, as betwe
 - A guest sees the gateway's MAC as the source of every machine's packet. One that answers to that MAC, and not by ARP, is not heard.
 - A subnet always offers a default route, so a segment with no router cannot be told.
 - The MAC in a guest's neighbour discovery is not checked, so it can lead its own address's traffic to another MAC.
-- After a restore, only gateways hold addresses back. A hypervisor that has not yet confirmed the new history does not.

@@ -80,8 +80,8 @@ final class LevelRise {
     if (Feature.SEGMENT_OWNERS.comesBetween(before, level)
         && Feature.PROVIDER_NETWORKS.at(before)) {
       OlderSegments.listPairs(state);
-      // After a restore, an operator's word counts for more than what the backup awaited.
-      if (!fresh) {
+      // After a restore, an operator must declare networks again before any switch can confirm.
+      if (!state.numbers.ranges.anyUnconfirmed(state.historyBegan)) {
         OlderSegments.holdForLaggards(state);
       }
     }

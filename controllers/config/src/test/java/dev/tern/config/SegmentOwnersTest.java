@@ -2,6 +2,8 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.field.ResourceName;
+import dev.tern.model.Kind;
 import dev.tern.config.command.Caller;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
@@ -231,6 +233,18 @@ class SegmentOwnersTest {
     driver.accept("put router bolt/r {external_network: 'first', external_ip: '192.0.2.11'}");
     driver.accept("delete router bolt/r");
     assertWaitsFor("hv-1", "patch port acme/a {allowed_address_pairs: [{ip: '192.0.2.10/31'}]}");
+  }
+
+  @Test
+  void theListOfAddressesShowsWhatAChangeWouldMeet() {
+    list("acme/a", "192.0.2.11");
+    driver.accept("put port acme/b {subnet: 'lan', switch: 'hv-2', ip: '192.0.2.10'}");
+    driver.accept("delete port acme/b");
+    lag("hv-2");
+
+    assertThat(driver.machine.addresses(Caller.OPERATOR, new ResourceName(Kind.EXTERNAL_NETWORK, "", "first")))
+        .map(use -> use.count() + " " + use.status() + " " + use.holder())
+        .containsExactly("1 used port acme/a", "1 free null", "1 held null", "1 used port acme/a");
   }
 
   @Test

@@ -80,7 +80,8 @@ final class SegmentRanges {
               ? LongStream.range(0, 1L << bits).map(offset -> first + offset)
               : store.claimed(unique, network.key()).filter(inRange).sorted();
       for (long value : values.toArray()) {
-        if (store.owner(unique.claim(network.key(), value)) instanceof Resource owner
+        Resource owner = store.owner(unique.claim(network.key(), value));
+        if (owner != null
             && owner.kind() != Kind.EXTERNAL_NETWORK
             && owner.tenant() != use.tenant()) {
           return owner;

@@ -87,7 +87,7 @@ public record SegmentUse(long segment, int sort, int prefix, long high, long low
     Cidr its = other.range();
     return other.segment == segment
         && other.sort == sort
-        && (mine == null || its == null ? low == other.low : mine.overlaps(its));
+        && ((mine == null || its == null) ? low == other.low : mine.overlaps(its));
   }
 
   /** The IPv4 ranges of one segment. */
