@@ -2,11 +2,12 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.field.ResourceName;
-import dev.tern.model.Kind;
 import dev.tern.config.command.Caller;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Access;
+import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -242,7 +243,9 @@ class SegmentOwnersTest {
     driver.accept("delete port acme/b");
     lag("hv-2");
 
-    assertThat(driver.machine.addresses(Caller.OPERATOR, new ResourceName(Kind.EXTERNAL_NETWORK, "", "first")))
+    assertThat(
+            driver.machine.addressesOf(
+                Access.OPERATOR, new ResourceName(Kind.EXTERNAL_NETWORK, "", "first")))
         .map(use -> use.count() + " " + use.status() + " " + use.holder())
         .containsExactly("1 used port acme/a", "1 free null", "1 held null", "1 used port acme/a");
   }
