@@ -64,6 +64,7 @@ public final class LogicalController {
   private final String name;
   private final ClusterFile cluster;
   private final int promptRules;
+  private final int rulesVersion;
   private final List<Loop> builders;
   private final StreamPort firsts;
   private final StreamPort seconds;
@@ -71,7 +72,13 @@ public final class LogicalController {
   private volatile long mapNumber = Readiness.COLD.map();
 
   private LogicalController(
-      Host host, ClusterFile cluster, String name, MapPost maps, int promptRules) {
+      Host host,
+      ClusterFile cluster,
+      String name,
+      MapPost maps,
+      int promptRules,
+      int rulesVersion) {
+    this.rulesVersion = rulesVersion;
     this.name = name;
     this.cluster = cluster;
     this.promptRules = promptRules;
@@ -107,7 +114,18 @@ public final class LogicalController {
   /** For simulations, whose changes are small. Every node of a layer must get the same number. */
   public static LogicalController start(
       Host host, ClusterFile cluster, String name, MapPost maps, int promptRules) {
-    var node = new LogicalController(host, cluster, name, maps, promptRules);
+    return start(host, cluster, name, maps, promptRules, ChassisRecord.RULES_VERSION);
+  }
+
+  /** The same under another release's version, though the rules are this one's. */
+  public static LogicalController start(
+      Host host,
+      ClusterFile cluster,
+      String name,
+      MapPost maps,
+      int promptRules,
+      int rulesVersion) {
+    var node = new LogicalController(host, cluster, name, maps, promptRules, rulesVersion);
     Loop loop = node.seconds.loop();
     maps.follow(loop, map -> node.follow(map, maps));
     maps.onRelisting(
@@ -144,7 +162,8 @@ public final class LogicalController {
                 maps.unfiledInputs(),
                 replica.shard(),
                 map.chassis().size(),
-                promptRules);
+                promptRules,
+                rulesVersion);
         running.start();
       }
       next.put(replica, running);
@@ -164,11 +183,7 @@ public final class LogicalController {
             ? WorkState.DELIVERING
             : WorkState.BLOCKED;
     return new Readiness(
-        mapNumber,
-        loaded,
-        Set.of(),
-        ChassisRecord.RULES_VERSION,
-        loaded.isEmpty() ? WorkState.UNKNOWN : work);
+        mapNumber, loaded, Set.of(), rulesVersion, loaded.isEmpty() ? WorkState.UNKNOWN : work);
   }
 
   private Map<Integer, Float> busy() {

@@ -7,6 +7,7 @@ import dev.tern.config.command.Command;
 import dev.tern.confirm.tier.Settled;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.map.ShardMap;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.BaseRules;
@@ -49,6 +50,7 @@ final class CommittedLog {
   private final List<Map<Long, Table>> tablesByGroup = new ArrayList<>(List.of(Map.of()));
 
   private final boolean recovered;
+  private final int level;
 
   /** The group before the first change. */
   final long start;
@@ -63,13 +65,23 @@ final class CommittedLog {
    * @param recovered whether it begins with a new history, whose groups have 16 digits
    */
   CommittedLog(boolean recovered) {
+    this(recovered, FeatureLevel.TOP);
+  }
+
+  static CommittedLog atLevel(int level) {
+    return new CommittedLog(false, level);
+  }
+
+  private CommittedLog(boolean recovered, int level) {
     this.recovered = recovered;
+    this.level = level;
     found(reference);
     start = reference.position().group();
   }
 
   void found(ConfigMachine machine) {
-    machine.found(CLUSTER);
+    machine.takeId(CLUSTER);
+    var _ = machine.begin(level);
     if (recovered) {
       assertThat(machine.startHistory(RECOVERED_AT_MILLIS, false)).isTrue();
       assertThat(Long.toString(machine.position().group())).hasSize(16);

@@ -17,10 +17,11 @@ import java.util.function.UnaryOperator;
 /** An input controller's real state machine, publisher and install tracker, over a given log. */
 final class SimulatedInput {
   final Installs installs;
+  final Loop installsLoop;
+  final Loop applier;
+  final ConfigMachine machine = new ConfigMachine();
   private final CommittedLog log;
   private final boolean leading;
-  private final Loop applier;
-  private final ConfigMachine machine = new ConfigMachine();
   private final GroupPublisher publisher;
   private int applied;
 
@@ -55,8 +56,8 @@ final class SimulatedInput {
             host.newLoop("background"),
             () -> !cutFromLeader || awaitsElection);
     publisher.restart();
-    installs =
-        new Installs(sharing.apply(host.newLoop("installs")), machine::appliedLog, this::askLeader);
+    installsLoop = sharing.apply(host.newLoop("installs"));
+    installs = new Installs(installsLoop, machine::appliedLog, this::askLeader);
     publisher.switchesAt(installs::switchesAt);
     if (desk != null) {
       desk.switchesAt(installs::switchesAt);
@@ -70,13 +71,24 @@ final class SimulatedInput {
     applier.execute(
         () -> {
           if (!cutFromLeader && applied < log.size()) {
-            Group group = machine.apply(applied, log.entry(applied++)).group();
-            if (group != null) {
-              publisher.publish(group, leading);
-            }
+            applyNext();
             follow();
           }
         });
+  }
+
+  /** The same in one step. Call it on the applier. */
+  void catchUp() {
+    while (applied < log.size()) {
+      applyNext();
+    }
+  }
+
+  private void applyNext() {
+    Group group = machine.apply(applied, log.entry(applied++)).group();
+    if (group != null) {
+      publisher.publish(group, leading);
+    }
   }
 
   void cutFromLeader(boolean cut) {
