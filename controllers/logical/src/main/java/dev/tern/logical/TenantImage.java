@@ -6,7 +6,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.Shard;
 import dev.tern.node.Shards;
-import dev.tern.pipeline.Audience;
+import dev.tern.pipeline.Audiences;
 import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +81,7 @@ final class TenantImage {
     private final CompiledGroups groupRules;
     private final Resource[] sorted = resources.clone();
     private final Facts facts;
-    private final Map<Integer, SortedMap<Integer, Audience.Part>> audiences;
+    private final Audiences audiences;
     private final Map<Integer, SecurityGroup> groups = new HashMap<>();
     private final Map<Integer, Enforced> enforced = new HashMap<>();
     private final Set<ChassisRecord> memberships = new LinkedHashSet<>();
@@ -93,7 +92,7 @@ final class TenantImage {
       this.groupRules = groupRules;
       Arrays.sort(sorted, REFERRED_TO_FIRST);
       facts = Facts.among(Arrays.asList(sorted));
-      audiences = Audience.among(Arrays.asList(sorted), facts);
+      audiences = Audiences.among(Arrays.asList(sorted), facts);
       for (int index = 0; index < sorted.length; index++) {
         if (sorted[index] instanceof SecurityGroup group) {
           groups.put(group.key(), group);
@@ -135,8 +134,8 @@ final class TenantImage {
 
     private void writeRules(int index, RoutedRecords out) {
       writeRules(index, Pipeline.recipe(sorted[index]), out);
-      if (sorted[index] instanceof Network network && audiences.containsKey(network.key())) {
-        audiences.get(network.key()).values().forEach(part -> writeRules(index, part, out));
+      if (sorted[index] instanceof Network network) {
+        audiences.of(network.key(), chosen::own).forEach(part -> writeRules(index, part, out));
       }
     }
 

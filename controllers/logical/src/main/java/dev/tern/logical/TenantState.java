@@ -2,11 +2,10 @@ package dev.tern.logical;
 
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Extent.Site;
-import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Subnet;
 import dev.tern.node.Shards;
 import dev.tern.pipeline.Audience;
+import dev.tern.pipeline.Audiences;
 import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
@@ -14,17 +13,13 @@ import dev.tern.pipeline.Recipe.Source;
 import dev.tern.stream.Lane;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +45,10 @@ final class TenantState implements Facts {
   private final Long2ObjectMap<LongSet> readers = new Long2ObjectOpenHashMap<>(2);
   private final Int2ObjectMap<SwitchTally> hostsOfGroup = new Int2ObjectOpenHashMap<>(2);
 
-  /** The ids of the ports that {@link Audience#announces}, and how many it {@link Audience#has}. */
-  private final LongSet announcers = new LongOpenHashSet(0);
-
+  /** How many ports an {@link Audience} has. */
   private int listeners;
+
+  private @Nullable Audiences audiences;
 
   private SwitchTally span;
   private long rules;
@@ -80,10 +75,7 @@ final class TenantState implements Facts {
     Resource before = now == null ? resources.remove(id) : resources.put(id, now);
     if (before != null) {
       index(id, Pipeline.recipe(before), -1, flips);
-      if (Audience.has(before)) {
-        listeners--;
-        announcers.remove(id);
-      }
+      listeners -= Audience.has(before) ? 1 : 0;
       int replaced = HeapSize.of(before);
       bytes -= replaced;
       replacedBytes += replaced;
@@ -92,9 +84,6 @@ final class TenantState implements Facts {
       index(id, Pipeline.recipe(now), 1, flips);
       bytes += HeapSize.of(now);
       listeners += Audience.has(now) ? 1 : 0;
-      if (Audience.announces(now)) {
-        announcers.add(id);
-      }
     }
   }
 
@@ -139,7 +128,7 @@ final class TenantState implements Facts {
   void clear() {
     resources.clear();
     readers.clear();
-    announcers.clear();
+    audiences = null;
     listeners = 0;
     hostsOfGroup.clear();
     span = new SwitchTally(nowhere);
@@ -182,31 +171,24 @@ final class TenantState implements Facts {
     return readers.getOrDefault(id, LongSet.of());
   }
 
-  boolean hasListeners() {
-    return listeners > 0;
+  /**
+   * Its audiences, or null if it has had no listener and these records bring none. They are made
+   * for the first group that needs them, and each group from then on must edit them.
+   */
+  @Nullable Audiences audiencesBefore(List<ConfigRecord> records) {
+    if (audiences == null && (listeners > 0 || bringAListener(records))) {
+      audiences = new Audiences(resources.values(), this);
+    }
+    return audiences;
   }
 
-  LongSet announcers() {
-    return announcers;
-  }
-
-  /** The audiences of some networks, in the order of those. It takes time for each subnet. */
-  List<SortedMap<Integer, Audience.Part>> audiences(IntSortedSet networks) {
-    Map<Integer, List<Port>> ports = new TreeMap<>();
-    networks.forEach(network -> ports.put(network, new ArrayList<>()));
-    readers.forEach(
-        (read, ids) -> {
-          if (get(read) instanceof Subnet subnet && ports.containsKey(subnet.network())) {
-            for (long id : ids) {
-              if (get(id) instanceof Port port && Audience.has(port)) {
-                ports.get(subnet.network()).add(port);
-              }
-            }
-          }
-        });
-    return ports.values().stream()
-        .map(some -> Audience.of(some, this, resources.values()))
-        .toList();
+  private static boolean bringAListener(List<ConfigRecord> records) {
+    for (int i = 0; i < records.size(); i++) {
+      if (records.get(i) instanceof ConfigRecord.Put(Resource now) && Audience.has(now)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Where a security group is enforced. */

@@ -6,6 +6,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.Shards;
 import dev.tern.node.Wire;
+import dev.tern.pipeline.Audiences;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
 import dev.tern.pipeline.Recipe.Source;
@@ -81,7 +82,11 @@ final class TenantUpdate implements TenantState.Flips {
     long[] ids = touched.toLongArray();
     Arrays.sort(ids);
     List<PlacedRecipe> before = place(ids);
-    AudienceUpdate audiences = reached.isEmpty() ? null : AudienceUpdate.of(state, ids, records);
+    Audiences audiences = state.audiencesBefore(records);
+    if (audiences != null) {
+      audiences.beginEdit();
+      count(ids, audiences, -1);
+    }
     long replaced = state.replacedBytes();
     records.forEach(record -> state.store(record, this));
     Shards reaches = state.span().shards();
@@ -89,7 +94,12 @@ final class TenantUpdate implements TenantState.Flips {
     if (audiences != null) {
       var were = new ArrayList<Recipe>();
       var are = new ArrayList<Recipe>();
-      audiences.compare(state, were, are);
+      count(ids, audiences, 1);
+      audiences.endEdit(
+          (was, is) -> {
+            were.add(was);
+            are.add(is);
+          });
       before = PlacedRecipe.followedBy(before, were);
       after = PlacedRecipe.followedBy(after, are);
     }
@@ -105,6 +115,15 @@ final class TenantUpdate implements TenantState.Flips {
                     state.replacedBytes() - replaced,
                     after)),
         catchUp(reached));
+  }
+
+  private void count(long[] ids, Audiences audiences, int step) {
+    for (long id : ids) {
+      Resource resource = state.get(id);
+      if (resource != null) {
+        audiences.count(resource, state, step);
+      }
+    }
   }
 
   private @Nullable WholeTenant catchUp(Shards reached) {

@@ -88,7 +88,7 @@ class RulesVersionTest {
     BALANCERS("18209904562f728c", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("485d5b647a257ae2"),
+    CONNECTIONS("dd15a8b146b8eba2"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("f9c4aeed2705d7d1");

@@ -10,10 +10,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -24,7 +24,7 @@ public final class PlainCompiler {
   private final SortedSet<Integer> span = new TreeSet<>();
   private final Map<Integer, SortedSet<Integer>> hostsOfGroup = new HashMap<>();
   private final Facts facts;
-  private final Map<Integer, SortedMap<Integer, Audience.Part>> audiences;
+  private final Audiences audiences;
 
   /** Takes all the resources of one tenant, and builds no rule yet. */
   public PlainCompiler(Collection<? extends Resource> resources) {
@@ -37,7 +37,7 @@ public final class PlainCompiler {
       }
     }
     facts = Facts.among(resources);
-    audiences = Audience.among(resources, facts);
+    audiences = Audiences.among(resources, facts);
   }
 
   /**
@@ -71,9 +71,15 @@ public final class PlainCompiler {
    * Audience}.
    */
   public void rulesOf(Resource resource, BiConsumer<UniversalRule, Cause> out) {
+    rulesOf(resource, _ -> true, out);
+  }
+
+  /** The same, but it may leave out what only other switches than these have. */
+  public void rulesOf(
+      Resource resource, IntPredicate switches, BiConsumer<UniversalRule, Cause> out) {
     rulesOf(resource, Pipeline.recipe(resource), out);
-    if (resource.kind() == Kind.NETWORK && audiences.containsKey(resource.key())) {
-      audiences.get(resource.key()).values().forEach(part -> rulesOf(resource, part, out));
+    if (resource.kind() == Kind.NETWORK) {
+      audiences.of(resource.key(), switches).forEach(part -> rulesOf(resource, part, out));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.store.RuleEstimate;
 import dev.tern.model.Extent;
+import dev.tern.model.Network;
 import dev.tern.model.Resource;
 import dev.tern.node.Sha256;
 import dev.tern.openflow.MatchField;
@@ -115,8 +116,11 @@ class RuleBoundsTest {
             .formatted(fields));
     List<Resource> resources = saved.resourcesOf("t");
     Facts facts = Facts.among(resources);
+    Audiences audiences = Audiences.among(resources, facts);
     Stream<Recipe> parts =
-        Audience.among(resources, facts).values().stream().flatMap(each -> each.values().stream());
+        resources.stream()
+            .filter(Network.class::isInstance)
+            .flatMap(network -> audiences.of(network.key(), _ -> true).stream());
     assertThat(Stream.concat(parts, resources.stream().map(Pipeline::recipe)))
         .allSatisfy(
             recipe -> {

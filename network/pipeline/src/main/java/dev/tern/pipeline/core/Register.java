@@ -78,7 +78,7 @@ public enum Register {
   DECIDED(Balanced.DECIDED, "The registers say how to rewrite it"),
   GROUP(
       MatchField.REG5.all(),
-      "The key of the port's group being tried, for IPv6 with the top bit set. After the filter, a load balancer's"),
+      "The key of the port's group being tried, for IPv6 with the top bit set. After the filter, a load balancer's, or the tenant's for `AGENTS`"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
   MEASURED_IN(
       MatchField.REG6.slice(0, 16),

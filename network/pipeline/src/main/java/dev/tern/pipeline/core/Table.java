@@ -187,6 +187,7 @@ public enum Table {
   RESOLVED(164, "Routes to an address that no port has, or has the agent ask for it"),
   SPEAKER(165, "Looks up the address that ARP or neighbour discovery speaks for"),
   SPOKEN_FOR(166, "Passes the frame on, unless a router or another port has that address"),
+  AGENTS(167, "Makes a copy of an announcement for each switch of the tenant"),
   FROM_INTERFACE(InterfaceMap.FROM, "The agent's. Loads the mark of an interface's label"),
   TO_INTERFACE(InterfaceMap.TO, "The agent's. Sends the packet to the interface with the mark"),
   NEIGHBOURS(Question.NEIGHBOURS, "The agent's. Loads the MAC of an address behind an uplink"),

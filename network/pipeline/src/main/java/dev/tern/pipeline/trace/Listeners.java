@@ -28,8 +28,12 @@ final class Listeners {
   /** A flood is followed to so many ports, and to as many of those with no anti-spoofing. */
   static final int MOST_FOLLOWED = 32;
 
+  private record Seat(int switchKey, int number) {}
+
   private final Collection<? extends Resource> resources;
   private final Map<Integer, List<Port>> byNetwork = new HashMap<>();
+  private final Map<Integer, List<Port>> followedByNetwork = new HashMap<>();
+  private final Map<Integer, Map<Seat, Port>> seatsByNetwork = new HashMap<>();
 
   Listeners(Collection<? extends Resource> resources) {
     this.resources = resources;
@@ -54,6 +58,10 @@ final class Listeners {
   }
 
   List<Port> followedOn(int network) {
+    return followedByNetwork.computeIfAbsent(network, this::chooseFollowed);
+  }
+
+  private List<Port> chooseFollowed(int network) {
     List<Port> all = on(network);
     return Stream.concat(
             all.stream().limit(MOST_FOLLOWED),
@@ -79,10 +87,19 @@ final class Listeners {
   }
 
   private boolean isListener(int switchKey, Packet packet) {
-    return on(packet.get(Register.NETWORK)).stream()
-        .filter(port -> port.mac() != packet.get(MatchField.ETH_DST))
-        .flatMap(port -> port.bindings().stream())
-        .anyMatch(at -> at.switchKey() == switchKey && at.seat() == packet.get(Register.SEAT));
+    Port port =
+        seatsByNetwork
+            .computeIfAbsent(packet.get(Register.NETWORK), this::bySeat)
+            .get(new Seat(switchKey, packet.get(Register.SEAT)));
+    return port != null && port.mac() != packet.get(MatchField.ETH_DST);
+  }
+
+  private Map<Seat, Port> bySeat(int network) {
+    var ports = new HashMap<Seat, Port>();
+    for (Port port : on(network)) {
+      port.bindings().forEach(at -> ports.put(new Seat(at.switchKey(), at.seat()), port));
+    }
+    return ports;
   }
 
   private boolean follows(Packet packet, Predicate<Port.Binding> meant) {

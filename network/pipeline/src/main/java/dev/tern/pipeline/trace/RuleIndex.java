@@ -149,6 +149,7 @@ final class RuleIndex {
     List<Entry> entries = new ArrayList<>();
     compiler.rulesOf(
         resources.get(resource),
+        key -> key == switchKey,
         (universal, cause) -> {
           EncodedRule rule = universal.on(switchKey);
           if (rule != null && rule.table() == table) {
