@@ -8,7 +8,7 @@ Tern flooded nothing, and knew every address from its log. So a guest could not 
 ## A flood is two lists
 
 One rule for each network lists its switches, and one on each of those lists its ports there (`Audience`). Nothing from the tunnel goes back into it, so no frame goes round while switches disagree.
-These are the first rules that follow from many ports. A change of a port rewrites its own switch's list, and the other only if the set of switches, or the power of two above the count of ports, changes (`AudienceUpdate`).
+These are the first rules that follow from many ports. A change of a port rewrites its own switch's list, and the other only if the set of switches, or the power of two above the count of ports, changes (`Audiences`).
 
 | Option | Why not |
 | --- | --- |
@@ -22,6 +22,22 @@ A broadcast reached them all, but an announcement makes two copies for each swit
 The limit is 320, which leaves room for a tagged underlay. `WideFloodTest` floods at both limits at once, with three real switches among the 320. One copy for both would about double the span.
 
 **A flood crosses the tunnel to `FLOOD_MAC`**, and the receiver makes the true MAC again from the IP address. So a rule that only knows ports never takes it for one's frame. A VLAN tag as the marker would have cost 4 bytes of MTU.
+
+## Audiences are edited in place
+
+In 0.8.0 each change built its networks' audiences twice and compared them, which [stalled all tenants](bugs/broadcast-stalls-all-tenants.md).
+
+| Option | Why, or why not |
+| --- | --- |
+| List the span once for each change, and keep the rest | A network of 60,000 ports would still be sorted twice for each port, at 0.14 s a change |
+| Charge the tenant for the work | Its own changes would stay slow, and so would snapshots, which nobody pays for |
+| **Keep the listeners by network and switch** | Chosen. A change costs its switches' lists, of at most 256 ports, and its network's list of at most 320 switches |
+
+The index is made for the first group that needs it, since a snapshot's records come in any order. A tenant that never had a listener pays nothing.
+A change of a port's revision alone does not reach it, so members are compared without that. Otherwise a replica that had replayed would send other holds than one that had loaded.
+
+The index alone would have left one stall. Each network with an announcer had its own rule that listed the span, about 10 KB for 320 switches. A tenant that deleted its last port on a switch rewrote them all, on every switch: by count, 3 GB for 1,000 networks.
+So from rules 9 each network calls one rule of its tenant, in `AGENTS`. That is one more look-up for an announcement.
 
 ## Groups judge a flood by its headers
 
