@@ -17,10 +17,13 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -65,6 +68,7 @@ final class Failover {
   private long nextTryNanos = System.nanoTime();
   private boolean mayHaveArrived;
   private boolean repeats;
+  private boolean repeatsOneOfKnownAge;
 
   /** The wall clock, since it also runs while the machine sleeps. */
   private final InstantSource clock;
@@ -72,8 +76,11 @@ final class Failover {
   /** No try from before this time can have been applied. */
   private Instant doubtBegan;
 
-  /** How far a controller's clock is ahead at least, if it has called a try late. */
-  private final Map<Integer, Duration> clockAhead = new HashMap<>();
+  /** Each controller's time when it last called a try late while none was in doubt. */
+  private final Map<Integer, Instant> clocks = new HashMap<>();
+
+  /** Those that have called one late since. They may be right, so the deadline stands. */
+  private final Set<Integer> calledLate = new HashSet<>();
 
   /** The time added for an arriving answer. It is taken back once too many have broken off. */
   private long lentNanos;
@@ -124,6 +131,7 @@ final class Failover {
     repeats = repeatedKey != null;
     // Once that change is answered, the later ones have ages of their own.
     Instant since = repeatedKey == null || savedEarlier.get() > 0 ? null : repeatedKey.since();
+    repeatsOneOfKnownAge = since != null;
     if (since != null && since.isBefore(doubtBegan)) {
       doubtBegan = since;
     }
@@ -182,7 +190,8 @@ final class Failover {
   private boolean keyMayBeForgotten() {
     return effect == CallEffect.ONCE
         && (repeats || leftOneInDoubt())
-        && clock.instant().isAfter(doubtBegan.plus(RepeatedKey.LIFE));
+        && (calledLate.size() == copies.size()
+            || clock.instant().isAfter(doubtBegan.plus(RepeatedKey.LIFE)));
   }
 
   /** Whether a try other than the one that was answered may still be applied. */
@@ -233,7 +242,8 @@ final class Failover {
       return copies.get(controller);
     }
     Instant end =
-        doubtBegan.plus(RepeatedKey.LIFE).plus(clockAhead.getOrDefault(controller, Duration.ZERO));
+        Collections.max(List.of(doubtBegan, clocks.getOrDefault(controller, doubtBegan)))
+            .plus(RepeatedKey.LIFE);
     return HttpRequest.newBuilder(copies.get(controller), (_, _) -> true)
         .header(NotAfter.HEADER, end.toString())
         .build();
@@ -259,9 +269,11 @@ final class Failover {
         lastAnswered.set(attempt.controller);
         return answer;
       }
-      if (answer.hasType(NotAfter.PROBLEM)) {
-        Instant theirs = Instant.parse(answer.problem().path("now").asString());
-        clockAhead.put(attempt.controller, Duration.between(clock.instant(), theirs));
+      if (answer.hasType(NotAfter.PROBLEM) && (repeatsOneOfKnownAge || leftOneInDoubt())) {
+        calledLate.add(attempt.controller);
+      } else if (answer.hasType(NotAfter.PROBLEM)) {
+        calledLate.clear();
+        clocks.put(attempt.controller, Instant.parse(answer.problem().path("now").asString()));
       }
       unkept = verdict == Verdict.UNKEPT ? answer : unkept;
       mayHaveArrived |= verdict == Verdict.IN_DOUBT;

@@ -150,6 +150,40 @@ class TernClientTest {
     assertThat(ends).containsExactly("1970-01-01T00:09:00Z", "1970-01-02T00:09:00Z");
   }
 
+  /** So it is when the client's machine was frozen, and its clock stood still. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDeadlineOfAChangeInDoubtIsNeverMoved(boolean byAnEarlierCommand) throws IOException {
+    var ends = new CopyOnWriteArrayList<String>();
+    String late =
+        """
+        {"type": "urn:tern:problem:late", "title": "", "status": 408, "detail": "",
+         "now": "1970-01-01T00:11:00Z"}""";
+    URI later =
+        serve(
+            exchange -> {
+              ends.add(exchange.getRequestHeaders().getFirst("Tern-Not-After"));
+              if (ends.size() == 1 && !byAnEarlierCommand) {
+                answer(exchange, 504, problem(504, "lost"));
+              } else if (ends.getLast().equals("1970-01-01T00:09:00Z")) {
+                answer(exchange, 408, late);
+              } else {
+                answer(exchange, 200, SAVED);
+              }
+            });
+    var access = new ApiAccess(List.of(later), "token", null);
+    try (var client = new TernClient(access, Patience.atMost(AMPLE), () -> Instant.EPOCH)) {
+      if (byAnEarlierCommand) {
+        client.repeats("earlier/in-doubt-since-0");
+      }
+      assertThatThrownBy(() -> client.change(List.of()))
+          .isInstanceOfSatisfying(
+              UnavailableException.class, e -> assertThat(e.outcomeUnknown()).isTrue())
+          .hasMessageContaining("too long ago");
+    }
+    assertThat(ends).containsOnly("1970-01-01T00:09:00Z");
+  }
+
   @Test
   void aRefusalIsFinal() throws IOException {
     var client = client(AMPLE, answering(409, problem(409, "web is in use")));
