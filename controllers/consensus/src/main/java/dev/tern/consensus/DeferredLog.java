@@ -154,6 +154,11 @@ public final class DeferredLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public long spareBytes() {
+    return ask(ReplicatedLog::spareBytes, Long.MAX_VALUE / 2);
+  }
+
+  @Override
   public long era() {
     return ask(ReplicatedLog::era, 0L);
   }

@@ -488,6 +488,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public long spareBytes() {
+    return disk.spareBytes();
+  }
+
+  @Override
   public long era() {
     return Eras.of(applier.applied().term());
   }

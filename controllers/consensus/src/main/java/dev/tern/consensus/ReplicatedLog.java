@@ -145,6 +145,9 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   /** Why callers' changes should be refused, so that the disks' last room lasts; or null. */
   @Nullable String lackOfRoom();
 
+  /** The free bytes of this member's disk that its reserve does not lack. It may be negative. */
+  long spareBytes();
+
   /** A number for the history that this member has applied. A new one has a higher number. */
   long era();
 

@@ -54,13 +54,16 @@ final class LogStage {
             history,
             machine::groupTimes,
             setup.tuning(),
-            System::currentTimeMillis);
+            System::currentTimeMillis,
+            links.log::spareBytes);
     past =
         new PastTrail(
             setup.data().resolve("past"),
             setup.tuning(),
             System::currentTimeMillis,
-            System::nanoTime);
+            System::nanoTime,
+            links.log::spareBytes,
+            machine::catalog);
     migrations = new FinishedMigrations(links.installsLoop::nanoTime);
     downMembers = new DownMembers(machine, installs, setup.host().newLoop("balancers"));
     var sampler = new InstallSampler(installs, timeline, links.log::ready);
@@ -71,7 +74,8 @@ final class LogStage {
             publisher,
             links.log::leads,
             history,
-            new RecentGroups(setup.data().resolve("recent"), history, machine::upPorts),
+            new RecentGroups(
+                setup.data().resolve("recent"), history, machine::upPorts, links.log::spareBytes),
             trail,
             past,
             sampler.andThen(migrations).andThen(news::applied).andThen(downMembers),

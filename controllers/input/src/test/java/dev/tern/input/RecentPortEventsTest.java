@@ -37,7 +37,7 @@ class RecentPortEventsTest {
   void portEventsOutlastARestartAlsoIfNoGroupCameWithThem(@TempDir Path dir) throws IOException {
     machine.found(1);
     var history = new GroupHistory(1 << 20, System::nanoTime);
-    var recent = new RecentGroups(dir, history, machine::upPorts);
+    var recent = new RecentGroups(dir, history, machine::upPorts, () -> 1L << 40);
     String body =
         CheckedApi.body(
             put(
@@ -63,7 +63,8 @@ class RecentPortEventsTest {
 
     var restarted = new ConfigMachine();
     restarted.load(new ByteArrayInputStream(image.toByteArray()));
-    new RecentGroups(dir, history, restarted::upPorts).restart(restarted.position(), 0);
+    new RecentGroups(dir, history, restarted::upPorts, () -> 1L << 40)
+        .restart(restarted.position(), 0);
     assertThat(restarted.upPorts().from(0, 100))
         .hasSize(6)
         .isEqualTo(machine.upPorts().from(0, 100));

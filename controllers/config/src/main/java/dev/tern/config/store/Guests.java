@@ -94,6 +94,12 @@ public final class Guests implements Past.Reader {
     return everyOwner || isOwn.test(owner);
   }
 
+  /** Or one tenant could end another's revert, by writing more than is kept. */
+  @Override
+  public boolean needsAllOf(int owner) {
+    return isOwn.test(owner);
+  }
+
   @Override
   public boolean mayNeed(Former former) {
     return former.resource() instanceof Port port

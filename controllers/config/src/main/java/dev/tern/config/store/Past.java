@@ -8,6 +8,11 @@ public interface Past {
   interface Reader {
     boolean wants(int owner);
 
+    /** False for a wanted one whose formers it can do without, where they have been dropped. */
+    default boolean needsAllOf(int owner) {
+      return true;
+    }
+
     /** False for one that it would ignore. This is asked early, and in any order. */
     default boolean mayNeed(Former former) {
       return true;

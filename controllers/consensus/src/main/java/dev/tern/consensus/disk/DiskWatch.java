@@ -39,7 +39,7 @@ public final class DiskWatch implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("disk-watch").daemon().factory());
-  private long reserveBytes;
+  private volatile long reserveBytes;
   private volatile boolean full;
   private volatile @Nullable DiskTrouble trouble;
 
@@ -63,6 +63,12 @@ public final class DiskWatch implements AutoCloseable {
 
   public @Nullable DiskTrouble trouble() {
     return trouble;
+  }
+
+  /** What is free just now, less what the reserve lacks. Only that is for other files. */
+  public long spareBytes() {
+    long held = folder.path().resolve(Reserve.FILE).toFile().length();
+    return folder.path().toFile().getUsableSpace() - Math.max(0, reserveBytes - held);
   }
 
   private void look() {

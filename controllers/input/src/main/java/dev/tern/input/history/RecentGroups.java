@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +67,7 @@ public final class RecentGroups {
   private final Path folder;
   private final GroupHistory history;
   private final Supplier<UpPorts> ports;
+  private final LongSupplier spareBytes;
   private final ArrayDeque<Saved> files = new ArrayDeque<>();
 
   /** For the first restart, the files are read while the snapshot loads. */
@@ -75,7 +77,9 @@ public final class RecentGroups {
   private volatile long savedPortEvents;
   private volatile long savedDate;
 
-  public RecentGroups(Path folder, GroupHistory history, Supplier<UpPorts> ports) {
+  public RecentGroups(
+      Path folder, GroupHistory history, Supplier<UpPorts> ports, LongSupplier spareBytes) {
+    this.spareBytes = spareBytes;
     this.ports = ports;
     this.folder = folder;
     this.history = history;
@@ -236,8 +240,11 @@ public final class RecentGroups {
             + (dates.through() == dates.after() ? "" : "-" + dates.after() + "-" + dates.through());
     Path file = folder.resolve(name);
     try {
-      while (!files.isEmpty() && expired(files.getFirst())) {
+      while (!files.isEmpty() && (expired(files.getFirst()) || !fits(out))) {
         Files.deleteIfExists(files.removeFirst().file);
+      }
+      if (!fits(out)) {
+        return;
       }
       Files.createDirectories(folder);
       files.add(new Saved(file, last, capturedNanos));
@@ -251,6 +258,11 @@ public final class RecentGroups {
     } catch (IOException e) {
       LOG.warn("cannot save the recent groups: {}", e.toString());
     }
+  }
+
+  /** The log needs the same disk. */
+  private boolean fits(ByteBuf content) {
+    return content.writerIndex() <= spareBytes.getAsLong() / 4;
   }
 
   private static void writeEvent(ByteBuf out, UpPorts.Event event) {

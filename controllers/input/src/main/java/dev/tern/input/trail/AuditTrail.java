@@ -65,7 +65,8 @@ public final class AuditTrail implements AutoCloseable {
       GroupHistory history,
       Supplier<GroupTimes> times,
       Tuning tuning,
-      LongSupplier clock) {
+      LongSupplier clock,
+      LongSupplier spareBytes) {
     this.folder = folder;
     this.history = history;
     this.times = times;
@@ -76,7 +77,9 @@ public final class AuditTrail implements AutoCloseable {
             folder,
             tuning.get(Tunable.AUDIT_BYTES),
             tuning.get(Tunable.AUDIT_DAYS) * DAY_MILLIS,
-            new WaryClock(clock, history::nanoTime));
+            new WaryClock(clock, history::nanoTime),
+            spareBytes,
+            _ -> {});
   }
 
   public void start() {
@@ -172,6 +175,7 @@ public final class AuditTrail implements AutoCloseable {
           .write(bytes.array(), 0, bytes.writerIndex());
     }
     openBytes += block.bytes();
+    room.add(block.bytes());
     openEarliest = Math.min(openEarliest, block.earliest());
     openLatest = Math.max(openLatest, block.latest());
     lastGroup = block.last();

@@ -6,9 +6,12 @@ import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.io.ByteArrayOutputStream;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * head:   format (1) | cluster | from, to | earliest, latest time | leap | owners', body's length (4) | hash
- * owners: the key of each (4) | hash
+ * owners: the key of each (4), with its bits turned if its formers are apart | hash
  * body:   for each group: time | count | each {@link Former}: owner | length | bytes; in zlib's format
  * </pre>
  *
@@ -45,24 +48,47 @@ record PastBlock(
     int ownersBytes,
     int bodyBytes) {
   private static final int FORMAT = 1;
+
+  /** A release that knows nothing of parts that are apart must not read past them. */
+  private static final int FORMAT_WITH_APART = 2;
+
   private static final int HEAD_BYTES = 58;
 
   /** One group, or a leap. */
   record Step(long millis, List<Former> formers) {}
 
-  static ByteBuf encode(
-      long cluster, long from, long to, long earliest, boolean leap, List<Step> steps)
+  /** The groups of a block that is to be written. See above for its fields. */
+  record Span(long cluster, long from, long to, long earliest, long latest, boolean leap) {}
+
+  Span span() {
+    return new Span(cluster, from, to, earliest, latest, leap);
+  }
+
+  /**
+   * Writes one at a file's position, and leaves that at its end. The head comes last, so a reader
+   * sees all of it or none.
+   *
+   * @param apart the owners whose formers it leaves to {@link ApartParts}
+   * @param mostBytes about
+   * @return false if it has stopped since the block would be longer
+   */
+  static boolean write(FileChannel file, Span span, List<Step> steps, IntSet apart, long mostBytes)
       throws IOException {
     var owners = new IntOpenHashSet();
+    steps.forEach(step -> step.formers.forEach(former -> owners.add(former.owner())));
+    int ownersBytes = Integer.BYTES * owners.size() + Long.BYTES;
+    long start = file.position();
+    long bodyStart = start + HEAD_BYTES + ownersBytes;
+    OutputStream out = Channels.newOutputStream(file.position(bodyStart));
     ArrayBuf plain = ArrayBuf.empty(1 << 12);
     ArrayBuf one = ArrayBuf.empty(1 << 8);
-    var body = new ByteArrayOutputStream();
-    try (var deflater = new Deflater(Deflater.BEST_SPEED);
-        var zip = new DeflaterOutputStream(body, deflater, 1 << 16)) {
+    try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
+      var zip = new DeflaterOutputStream(out, deflater, 1 << 16);
       for (Step step : steps) {
-        Wire.writeVarLong(plain.writeLong(step.millis), step.formers.size());
-        for (Former former : step.formers) {
-          owners.add(former.owner());
+        List<Former> formers =
+            step.formers.stream().filter(former -> !apart.contains(former.owner())).toList();
+        Wire.writeVarLong(plain.writeLong(step.millis), formers.size());
+        for (Former former : formers) {
           former.write(one.clear());
           Wire.writeVarLong(plain, former.owner());
           Wire.writeVarLong(plain, one.writerIndex());
@@ -70,17 +96,26 @@ record PastBlock(
           if (plain.writerIndex() > 1 << 16) {
             zip.write(plain.array(), 0, plain.writerIndex());
             plain.clear();
+            if (deflater.getBytesWritten() > mostBytes) {
+              return false;
+            }
           }
         }
       }
       zip.write(plain.array(), 0, plain.writerIndex());
+      zip.finish();
     }
-    ByteBuf out = Unpooled.buffer().writeByte(FORMAT).writeLong(cluster);
-    out.writeLong(from).writeLong(to).writeLong(earliest).writeLong(steps.getLast().millis);
-    out.writeBoolean(leap).writeInt(Integer.BYTES * owners.size() + Long.BYTES);
-    seal(out.writeInt(body.size()), 0);
-    owners.intStream().forEach(out::writeInt);
-    return seal(out, HEAD_BYTES).writeBytes(body.toByteArray());
+    long end = file.position();
+    ByteBuf head = Unpooled.buffer().writeByte(apart.isEmpty() ? FORMAT : FORMAT_WITH_APART);
+    head.writeLong(span.cluster).writeLong(span.from).writeLong(span.to);
+    head.writeLong(span.earliest).writeLong(span.latest).writeBoolean(span.leap);
+    seal(head.writeInt(ownersBytes).writeInt(Math.toIntExact(end - bodyStart)), 0);
+    owners.intStream().forEach(owner -> head.writeInt(apart.contains(owner) ? ~owner : owner));
+    seal(head, HEAD_BYTES);
+    file.position(start);
+    out.write(head.array(), 0, head.writerIndex());
+    file.position(end);
+    return true;
   }
 
   private static ByteBuf seal(ByteBuf out, int from) {
@@ -99,7 +134,9 @@ record PastBlock(
   private static @Nullable PastBlock at(FileChannel file, long start) throws IOException {
     byte[] head = read(file, start, HEAD_BYTES);
     ByteBuf in = Unpooled.wrappedBuffer(head);
-    return head.length < HEAD_BYTES || !AuditBlock.isWhole(head) || in.readByte() != FORMAT
+    return head.length < HEAD_BYTES
+            || !AuditBlock.isWhole(head)
+            || !List.of(FORMAT, FORMAT_WITH_APART).contains((int) in.readByte())
         ? null
         : new PastBlock(
             start,
@@ -117,19 +154,23 @@ record PastBlock(
     return start + HEAD_BYTES + ownersBytes + bodyBytes;
   }
 
-  /** False only if it has nothing of these owners. */
-  boolean mayHold(FileChannel file, IntPredicate wanted) throws IOException {
+  /**
+   * The wanted owners that have formers in it. Each whose formers are apart has its bits turned.
+   */
+  IntList owners(FileChannel file, IntPredicate wanted) throws IOException {
     byte[] owners = read(file, start + HEAD_BYTES, ownersBytes);
     if (owners.length < ownersBytes || !AuditBlock.isWhole(owners)) {
-      return true;
+      throw new IOException("a block's owners are damaged");
     }
+    IntList found = new IntArrayList(0);
     ByteBuffer keys = ByteBuffer.wrap(owners, 0, ownersBytes - Long.BYTES);
     while (keys.hasRemaining()) {
-      if (wanted.test(keys.getInt())) {
-        return true;
+      int key = keys.getInt();
+      if (wanted.test(key < 0 ? ~key : key)) {
+        found.add(key);
       }
     }
-    return false;
+    return found;
   }
 
   /** Its steps in order, with only the chosen formers. It throws if the body is damaged. */

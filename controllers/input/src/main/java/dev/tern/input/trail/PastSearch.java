@@ -7,6 +7,7 @@ import dev.tern.config.store.Former;
 import dev.tern.config.store.Past;
 import dev.tern.input.trail.PastBlock.Step;
 import dev.tern.stream.Position;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -43,9 +44,11 @@ public final class PastSearch implements Past {
   }
 
   private final List<AuditFile> files;
+  private final ApartParts.Reader apart;
   private final Pace pace;
 
-  PastSearch(List<AuditFile> files, Pace pace) {
+  PastSearch(List<AuditFile> files, ApartParts.Reader apart, Pace pace) {
+    this.apart = apart;
     this.pace = pace;
     this.files = files;
   }
@@ -142,9 +145,15 @@ public final class PastSearch implements Past {
         reader::leap,
         reader::hasEnough,
         (block, through, file) -> {
-          if (block.mayHold(file, reader::wants)) {
+          IntList owners = block.owners(file, reader::wants);
+          if (!owners.isEmpty()) {
             var sieve = new Sieve(reader::wants, reader::mayNeed);
             List<Step> steps = block.steps(file, sieve);
+            for (int i = 0; i < owners.size(); i++) {
+              if (owners.getInt(i) < 0) {
+                addApart(steps, block, ~owners.getInt(i), reader, sieve);
+              }
+            }
             pace.hold.accept(-sieve.bytes);
             List<Step> after =
                 block.leap()
@@ -155,6 +164,24 @@ public final class PastSearch implements Past {
           }
           return EARLIER;
         });
+  }
+
+  /** The order within a group is lost. Those that a reader can do without count as the later. */
+  private void addApart(List<Step> steps, PastBlock block, int owner, Reader reader, Sieve sieve)
+      throws IOException {
+    boolean needed = reader.needsAllOf(owner);
+    List<Step> part = apart.steps(block.span(), owner, sieve);
+    if (part == null && needed) {
+      throw new Refusal(
+          Code.GONE,
+          "this tenant has changed more than this input controller could keep, so its past here"
+              + " begins with group "
+              + block.to());
+    }
+    for (int i = 0; part != null && i < steps.size(); i++) {
+      List<Former> formers = steps.get(i).formers();
+      formers.addAll(needed ? 0 : formers.size(), part.get(i).formers());
+    }
   }
 
   private void read(

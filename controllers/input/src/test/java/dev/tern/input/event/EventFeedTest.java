@@ -93,11 +93,13 @@ class EventFeedTest {
 
   /** The member takes a snapshot, and starts again from that with nothing in memory. */
   private void restart(Path dir) {
-    (recent == null ? new RecentGroups(dir, groups.history, groups.machine::upPorts) : recent)
+    (recent == null
+            ? new RecentGroups(dir, groups.history, groups.machine::upPorts, () -> 1L << 40)
+            : recent)
         .capture(1)
         .run();
     var history = new GroupHistory(8 << 20, System::nanoTime);
-    recent = new RecentGroups(dir, history, groups.machine::upPorts);
+    recent = new RecentGroups(dir, history, groups.machine::upPorts, () -> 1L << 40);
     recent.restart(groups.machine.position(), source.history().dates().now());
     source = sourceAt(history);
   }

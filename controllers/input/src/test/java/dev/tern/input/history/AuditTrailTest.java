@@ -41,7 +41,8 @@ class AuditTrailTest {
         groups.history,
         groups.machine::groupTimes,
         new Tuning(Map.of("audit_bytes", 1L << 16)),
-        () -> groups.timeMillis);
+        () -> groups.timeMillis,
+        () -> 1L << 40);
   }
 
   private void change(long timeMillis) {
@@ -144,14 +145,22 @@ class AuditTrailTest {
       throws IOException {
     long now = 1000 * DAY;
     var tuning = new Tuning(Map.of("audit_bytes", 1L << 16));
-    var trail = new AuditTrail(dir, groups.history, groups.machine::groupTimes, tuning, () -> now);
+    var trail =
+        new AuditTrail(
+            dir, groups.history, groups.machine::groupTimes, tuning, () -> now, () -> 1L << 40);
     change(now);
     for (int i = 0; i < 300; i++) {
       trail.files();
       elapsedMillis += DAY;
       trail =
           restarts
-              ? new AuditTrail(dir, groups.history, groups.machine::groupTimes, tuning, () -> now)
+              ? new AuditTrail(
+                  dir,
+                  groups.history,
+                  groups.machine::groupTimes,
+                  tuning,
+                  () -> now,
+                  () -> 1L << 40)
               : trail;
       change(now - behind + i);
     }
@@ -321,7 +330,9 @@ class AuditTrailTest {
   void aSearchForAnyChangesTimeFindsItOrAGapHoweverClocksJump() throws IOException {
     var random = new Random(1);
     var tuning = new Tuning(Map.of("audit_bytes", 1L << 17));
-    var trail = new AuditTrail(dir, groups.history, groups.machine::groupTimes, tuning, () -> 0);
+    var trail =
+        new AuditTrail(
+            dir, groups.history, groups.machine::groupTimes, tuning, () -> 0, () -> 1L << 40);
     List<Long> times = new ArrayList<>();
     for (int i = 0; i < 200; i++) {
       times.add((i + 10 + random.nextInt(-1, 2) * random.nextInt(4)) * DAY + i);

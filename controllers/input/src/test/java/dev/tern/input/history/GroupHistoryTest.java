@@ -39,14 +39,15 @@ class GroupHistoryTest {
       throws IOException {
     var now = new AtomicLong();
     var groups = new Groups(1 << 20, now::get);
-    var recent = new RecentGroups(dir, groups.history, new ConfigMachine()::upPorts);
+    var recent =
+        new RecentGroups(dir, groups.history, new ConfigMachine()::upPorts, () -> 1L << 40);
     for (int group = 1; group <= 8; group++) {
       now.addAndGet(TimeUnit.SECONDS.toNanos(20));
       groups.add("t" + group);
       recent.capture(1).run();
     }
     var history = new GroupHistory(1 << 20, now::get);
-    var restarted = new RecentGroups(dir, history, new ConfigMachine()::upPorts);
+    var restarted = new RecentGroups(dir, history, new ConfigMachine()::upPorts, () -> 1L << 40);
     restarted.restart(new Position(1, 7, 0), 0);
     assertThat(history.after(0))
         .flatMap(GroupHistory.Entry::changes)

@@ -41,7 +41,7 @@ class AppliedStateTest {
             Runnable::run,
             Runnable::run,
             () -> true);
-    var recent = new RecentGroups(dir.resolve("recent"), history, machine::upPorts);
+    var recent = new RecentGroups(dir.resolve("recent"), history, machine::upPorts, () -> 1L << 40);
     var meter = new ApplyTimer(null, () -> false);
     var state =
         new AppliedState(
@@ -51,8 +51,19 @@ class AppliedStateTest {
             history,
             recent,
             new AuditTrail(
-                dir.resolve("audit"), history, machine::groupTimes, Tuning.DEFAULTS, () -> 0),
-            new PastTrail(dir.resolve("past"), Tuning.DEFAULTS, () -> 0, () -> 0),
+                dir.resolve("audit"),
+                history,
+                machine::groupTimes,
+                Tuning.DEFAULTS,
+                () -> 0,
+                () -> 1L << 40),
+            new PastTrail(
+                dir.resolve("past"),
+                Tuning.DEFAULTS,
+                () -> 0,
+                () -> 0,
+                () -> 1L << 40,
+                machine::catalog),
             _ -> {},
             () -> {},
             meter,

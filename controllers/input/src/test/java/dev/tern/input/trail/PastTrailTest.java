@@ -44,7 +44,14 @@ class PastTrailTest {
   }
 
   private void open(Map<String, Long> tuning) {
-    trail = new PastTrail(dir, new Tuning(tuning), () -> now, () -> now * 1_000_000);
+    trail =
+        new PastTrail(
+            dir,
+            new Tuning(tuning),
+            () -> now,
+            () -> now * 1_000_000,
+            () -> 1L << 40,
+            machine::catalog);
   }
 
   private Group apply(long millis, String more) {
