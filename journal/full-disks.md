@@ -25,6 +25,20 @@ Only the last was built.
 - The audit trail took at most a quarter of the free space already, but looked only every ten minutes. It now looks each second, so little of it is left by the time that changes are refused.
 - A disk is **slow** when three appends in a row took over 250 ms. One slow append is common on a shared disk. The forecast of losses counts on neither a slow nor a full member.
 
+## What passes
+
+The first gate read an operation's form, and [was wrong both ways](bugs/full-disks-refuse-revocations.md).
+
+| Option | Verdict |
+| --- | --- |
+| More forms | A `put` cannot be judged without the state |
+| Judge in the log, as for kept answers | It is exact, but each refused change has used the reserve by then, and it needs a level |
+| **Try it first on a copy of the state** | It costs a dry run for each change, and only while the disks are full. Two changes that race can make one of them give something back |
+
+A change that would be refused anyway gets that refusal, which the log keeps for its key. A retry gets its first answer.
+A narrower rule may replace a wider one, but the count may not grow, or one rule could become a thousand in each group.
+Revocations end when a tenant has nothing left, and repeats never do. So only repeats, and long answers, count against the allowance.
+
 ## Limits
 
 - Space that is freed can go to whoever is filling the disk, and on ext4 to the share that is kept for root. File systems that compress or copy on write may hold nothing for the reserve. The member then waits.

@@ -29,6 +29,7 @@ import dev.tern.input.status.StatusRoutes;
 import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.PortStates;
 import dev.tern.input.write.ChangeRoutes;
+import dev.tern.input.write.LastRoom;
 import dev.tern.input.write.RevertRoutes;
 import dev.tern.node.Member.Service;
 import dev.tern.node.http.AdminRoutes;
@@ -63,7 +64,8 @@ final class ApiStage {
             startupQueue,
             duties.settler,
             applied.timeline,
-            workers);
+            workers,
+            new LastRoom(configuration, monitor.foreign(), workers));
     changes.addTo(routes);
     var past = new PastStates(configuration, applied.past, new PastSearches());
     new RevertRoutes(changes, past).addTo(routes);

@@ -18,6 +18,11 @@ public record AddressPair(Cidr range, long mac, int slot) {
     return range.single();
   }
 
+  /** Whether it allows all that the other does. */
+  public boolean covers(AddressPair other) {
+    return mac == other.mac && range.covers(other.range);
+  }
+
   static void write(ByteBuf out, AddressPair pair) {
     Wire.writeVarLong(pair.range.writeTo(out).writeByte(pair.slot), pair.mac);
   }

@@ -101,6 +101,10 @@ public record Cidr(IpAddress first, int prefix) {
     return contains(ip) && ip != base() && ip != (base() | ~mask());
   }
 
+  public boolean covers(Cidr other) {
+    return prefix <= other.prefix && contains(other.first);
+  }
+
   public boolean overlaps(Cidr other) {
     return contains(other.first) || other.contains(first);
   }

@@ -6,6 +6,17 @@ import io.netty.buffer.ByteBuf;
 public record RateLimits(int egressKbps, int ingressKbps, int egressKpps) {
   public static final RateLimits NONE = new RateLimits(0, 0, 0);
 
+  /** Whether it allows all that the other does. */
+  public boolean covers(RateLimits other) {
+    return covers(egressKbps, other.egressKbps)
+        && covers(ingressKbps, other.ingressKbps)
+        && covers(egressKpps, other.egressKpps);
+  }
+
+  private static boolean covers(int rate, int other) {
+    return rate == 0 || (other != 0 && other <= rate);
+  }
+
   void writeTo(ByteBuf out) {
     out.writeInt(egressKbps).writeInt(ingressKbps).writeInt(egressKpps);
   }

@@ -121,6 +121,21 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
       return ORDER.compare(this, other);
     }
 
+    /** Whether it allows all that the other does, whoever is in which group. */
+    public boolean covers(Rule other) {
+      return direction == other.direction
+          && family == other.family
+          && (protocol.equals(Protocol.ANY) || protocol.equals(other.protocol))
+          && portMin <= other.portMin
+          && portMax >= other.portMax
+          && (icmpType == ALL || icmpType == other.icmpType)
+          && (icmpCode == ALL || icmpCode == other.icmpCode)
+          && (remoteGroup == NO_KEY || remoteGroup == other.remoteGroup)
+          && (remoteCidr == null
+              || remoteCidr.prefix() == 0
+              || (other.remoteCidr != null && remoteCidr.covers(other.remoteCidr)));
+    }
+
     public boolean allPorts() {
       return portMin == 0 && portMax == LAST_PORT;
     }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -233,6 +234,54 @@ class FullDiskTest {
     var revocation =
         Map.of("op", "patch", "kind", "port", "tenant", "acme", "name", "p", "enabled", false);
     assertThat(client.changeAndWait(List.of(revocation)).path("installed").asBoolean()).isTrue();
+
+    String port = "/v1/tenants/acme/ports/p";
+    try (var brief = new TernClient(cluster.local().access(), Duration.ofSeconds(2))) {
+      assertThatThrownBy(
+              () -> brief.call("PATCH", port, Map.of("enabled", false, "description", "x")))
+          .hasMessageContaining("it changes the description of port acme/p");
+      assertThatThrownBy(() -> brief.call("POST", "/v1/tenants/acme/tokens", null))
+          .hasMessageContaining("only revocations");
+    }
+    client.call("PATCH", port, "{\"switch\": null}");
+    long deleted = client.send("DELETE", port, null, "once").json().path("group").asLong();
+    assertThat(client.send("DELETE", port, null, "once").json().path("group").asLong())
+        .isEqualTo(deleted);
+    assertThat(client.send("DELETE", port, null, "twice").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aTenantThatRepeatsItselfIsStoppedButMayStillRevoke() {
+    TernClient client = cluster.client();
+    client.call("PUT", "/v1/tenants/loud", Map.of());
+    String token = client.call("POST", "/v1/tenants/loud/tokens", null).path("token").asString();
+    List<Map<String, String>> same =
+        IntStream.range(0, 200)
+            .mapToObj(
+                n ->
+                    Map.of(
+                        "op",
+                        "put",
+                        "kind",
+                        "network",
+                        "tenant",
+                        "loud",
+                        "name",
+                        "n" + n,
+                        "description",
+                        "x".repeat(250)))
+            .toList();
+    client.change(same);
+    inputs().forEach(FullDiskTest::fill);
+    inputs().forEach(node -> awaitAdvice(node, "its disk is full"));
+    assertRefused();
+    try (var loud = new TernClient(cluster.local().access().only(0), Duration.ofSeconds(5))) {
+      loud.useToken(token);
+      loud.change(same);
+      assertThatThrownBy(() -> IntStream.range(0, 20).forEach(_ -> loud.change(same)))
+          .hasMessageContaining("has sent too much that changes nothing");
+      loud.call("DELETE", "/v1/tenants/loud/networks/n0", null);
+    }
   }
 
   private static void assertRefused() {

@@ -143,6 +143,10 @@ public final class ChangeOutcome {
     return false;
   }
 
+  Revoking revoking() {
+    return Revocations.judge(drafts.all());
+  }
+
   public boolean mayCutOff(long historyBegan) {
     return drafts.all().stream()
         .anyMatch(

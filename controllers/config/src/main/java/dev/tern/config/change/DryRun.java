@@ -39,7 +39,8 @@ public record DryRun(
     Iterable<View> alsoChanged,
     List<ResourceName> alsoDeleted,
     List<GuestCutoff> cutsOff,
-    List<GuestCutoff> cutsOffUnlessDisabled) {
+    List<GuestCutoff> cutsOffUnlessDisabled,
+    Revoking revoking) {
   /**
    * Makes the change in a copy of the state, or throws its {@code Refusal}.
    *
@@ -93,6 +94,7 @@ public record DryRun(
         () -> changed.stream().map(each -> new Views(copy.store).of(each, access)).iterator(),
         deleted,
         transaction.cutoffs(new Spared(false, false), sights),
-        transaction.cutoffs(new Spared(true, false), sights));
+        transaction.cutoffs(new Spared(true, false), sights),
+        outcome.revoking());
   }
 }

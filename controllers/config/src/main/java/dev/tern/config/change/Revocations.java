@@ -1,6 +1,8 @@
 package dev.tern.config.change;
 
+import dev.tern.config.field.Field;
 import dev.tern.config.field.Fields;
+import dev.tern.config.field.Labels;
 import dev.tern.config.schema.Schema;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.Notes;
@@ -12,6 +14,7 @@ import dev.tern.model.ResourceCodec;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
+import java.util.List;
 
 /** Tells the writes that cut traffic off, by the {@link Loss} that each kind and field declares. */
 final class Revocations {
@@ -26,6 +29,40 @@ final class Revocations {
     }
     return (draft.before != null && schema.takesAway(draft.before, null))
         || (draft.after != null && schema.takesAway(null, draft.after));
+  }
+
+  /**
+   * Judges a whole change, once its notes are saved. What it does not name only follows from the
+   * rest. A client may fence a revocation by a tenant's label, as Neutron's driver does.
+   */
+  static Revoking judge(List<Draft> drafts) {
+    int resources = 0;
+    String fence = null;
+    for (Draft draft : drafts) {
+      if (draft.writtenBy < 0) {
+        continue;
+      } else if (draft.after == null) {
+        resources += draft.before == null ? 0 : 1;
+        continue;
+      }
+      Resource old = draft.continued();
+      if (old == null) {
+        return new Revoking(resources, "it makes " + draft.name);
+      }
+      Schema<?> schema = Schema.of(draft.name.kind());
+      Fields notes = Notes.of(draft);
+      for (Field<?> field : schema.giving(old, draft.notesBefore, draft.after, notes)) {
+        String words = "it changes the %s of %s".formatted(field.name(), draft.name);
+        if (!(old instanceof Tenant && field.equals(schema.labels))
+            || notes.require(schema.labels).length()
+                > draft.notesBefore.getOr(schema.labels, Labels.NONE).length()) {
+          return new Revoking(resources, words);
+        }
+        fence = words;
+      }
+      resources += schema.takesAway(old, draft.notesBefore, draft.after, notes) ? 1 : 0;
+    }
+    return new Revoking(resources, resources == 0 ? fence : null);
   }
 
   /** Whether the rules from before the change may pass something that those after it do not. */

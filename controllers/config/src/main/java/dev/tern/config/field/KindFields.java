@@ -4,6 +4,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,6 +30,13 @@ public final class KindFields<R> {
       BiFunction<R, Fields, @Nullable V> saved) {
     public boolean takesAway(R old, Fields oldNotes, R now, Fields notes) {
       return loss.between(saved.apply(old, oldNotes), saved.apply(now, notes));
+    }
+
+    /** Whether a write has changed it in a way that may give access, or needs room. */
+    public boolean gives(R old, Fields oldNotes, R now, Fields notes) {
+      V was = saved.apply(old, oldNotes);
+      V is = saved.apply(now, notes);
+      return !field.readOnly && !Objects.equals(was, is) && !loss.givesNothing(was, is);
     }
   }
 

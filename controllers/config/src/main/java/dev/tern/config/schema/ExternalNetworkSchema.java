@@ -89,7 +89,9 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
           .is(
               Dependants.REFERRERS,
               Allocation.GIVEN,
-              (old, now) -> now != null && (old == null || !Set.copyOf(now).containsAll(old)))
+              Loss.of(
+                  (old, now) -> now != null && (old == null || !Set.copyOf(now).containsAll(old)),
+                  (old, now) -> now != null && (old == null || Set.copyOf(old).containsAll(now))))
           .since(FeatureLevel.REGION)
           .kept()
           .about("Those that may name it. By default all may. Kept if left out.");

@@ -112,7 +112,7 @@ public final class LoadBalancerSchema extends Schema<LoadBalancer> {
               Kind.PORT,
               LoadBalancer.SLOTS,
               balancer -> keys(balancer, Member::draining))
-          .is(Dependants.NONE, Allocation.GIVEN, Loss.never())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.clearable(Loss.never()))
           .sparse()
           .noColumn()
           .about("Members to hold down, so that their connections can end before they leave.");

@@ -1,5 +1,6 @@
 package dev.tern.config.schema;
 
+import dev.tern.config.field.Field;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.JsonWritable;
 import dev.tern.config.field.ResourceName;
@@ -97,17 +98,25 @@ public record Operation(
     json.writeEndObject();
   }
 
-  /** Whether it disables a port or takes out rules or members, which shows without the state. */
+  /** Whether its form alone shows that it does nothing but take access away, if anything. */
   public boolean plainlyRevokes() {
     return verb == Verb.PATCH
         && switch (target.kind()) {
-          case PORT -> !fields.getOr(PortSchema.ENABLED, true);
-          case SECURITY_GROUP ->
-              !fields.getOr(SecurityGroupSchema.REMOVE_RULES, List.of()).isEmpty();
-          case LOAD_BALANCER ->
-              !fields.getOr(LoadBalancerSchema.REMOVE_MEMBERS, List.of()).isEmpty();
+          case PORT ->
+              !fields.getOr(PortSchema.ENABLED, true)
+                  && (fields.getOr(PortSchema.LOCKED, false)
+                          ? fields.with(PortSchema.LOCKED, null)
+                          : fields)
+                      .with(PortSchema.ENABLED, null)
+                      .isEmpty();
+          case SECURITY_GROUP -> onlyRemoves(SecurityGroupSchema.REMOVE_RULES);
+          case LOAD_BALANCER -> onlyRemoves(LoadBalancerSchema.REMOVE_MEMBERS);
           default -> false;
         };
+  }
+
+  private <E> boolean onlyRemoves(Field<List<E>> edit) {
+    return !fields.getOr(edit, List.of()).isEmpty() && fields.with(edit, null).isEmpty();
   }
 
   public Operation withFields(Fields replacement) {

@@ -139,7 +139,7 @@ public final class PortSchema extends Schema<Port> {
               Port::pairs,
               pair -> pair.require(AddressPairs.IP),
               _ -> {})
-          .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval(AddressPair::covers))
           .since(FeatureLevel.GUESTS)
           .sparse()
           .noColumn()
@@ -157,7 +157,7 @@ public final class PortSchema extends Schema<Port> {
   public static final Field<String> MIGRATED_FROM =
       FIELDS
           .reference(10, "migrated_from", Kind.SWITCH, port -> switchKey(port.migratedFrom()))
-          .is(Dependants.NONE, Allocation.CHOSEN, Loss.never())
+          .is(Dependants.NONE, Allocation.CHOSEN, Loss.clearable(Loss.never()))
           .since(FeatureLevel.GUESTS)
           .operatorsOnly()
           .noColumn()
@@ -171,7 +171,7 @@ public final class PortSchema extends Schema<Port> {
               Kind.SWITCH,
               Limits.EARLIER_SOURCES,
               PortSchema::earlierSources)
-          .is(Dependants.NONE, Allocation.CHOSEN, Loss.never())
+          .is(Dependants.NONE, Allocation.CHOSEN, Loss.clearable(Loss.never()))
           .since(FeatureLevel.MENDED)
           .operatorsOnly()
           .sparse()
@@ -232,7 +232,12 @@ public final class PortSchema extends Schema<Port> {
               "limits",
               RATES,
               port -> port.limits().equals(RateLimits.NONE) ? null : port.limits())
-          .is(Dependants.NONE, Allocation.GIVEN, (old, now) -> now != null && !now.equals(old))
+          .is(
+              Dependants.NONE,
+              Allocation.GIVEN,
+              Loss.of(
+                  (old, now) -> now != null && !now.equals(old),
+                  (old, now) -> now != null && (old == null || old.covers(now))))
           .since(FeatureLevel.REGION)
           .kept()
           .noColumn()

@@ -81,10 +81,11 @@ public abstract class Schema<R extends Resource> {
     this.keys = keys;
     this.loss = loss;
     labels =
-        own.note(60, "labels", Labels.TYPE, Loss.never())
+        own.note(60, "labels", Labels.TYPE, Loss.clearable(Loss.never()))
             .column(8)
             .about("For selecting resources. A patch merges them, and null removes one.");
-    description = own.note(61, "description", ValueType.DESCRIPTION, Loss.never()).noColumn();
+    description =
+        own.note(61, "description", ValueType.DESCRIPTION, Loss.clearable(Loss.never())).noColumn();
     declared = List.copyOf(own.declared());
     Stream.of(Dependants.values()).forEach(each -> byDependants.put(each, new ArrayList<>()));
     Stream.of(Pool.values()).forEach(each -> byPool.put(each, new ArrayList<>()));
@@ -158,6 +159,14 @@ public abstract class Schema<R extends Resource> {
       }
     }
     return false;
+  }
+
+  /** The fields that do more than take access away in such a step. */
+  public final List<Field<?>> giving(Resource old, Fields oldNotes, Resource now, Fields notes) {
+    return declared.stream()
+        .filter(each -> each.gives(type.cast(old), oldNotes, type.cast(now), notes))
+        .<Field<?>>map(Declared::field)
+        .toList();
   }
 
   /** What the field reads as. */

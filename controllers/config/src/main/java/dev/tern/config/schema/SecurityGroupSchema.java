@@ -92,7 +92,7 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
               SecurityGroup::rules,
               SecurityGroupSchema::checkRule,
               _ -> {})
-          .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval());
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval(Rule::covers));
 
   public static final Field<List<Fields>> ADD_RULES =
       FIELDS.edit(58, "add_rules", RULES).about("Rules to append, unless the group has them.");

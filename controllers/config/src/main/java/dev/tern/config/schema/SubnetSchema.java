@@ -52,7 +52,7 @@ public final class SubnetSchema extends Schema<Subnet> {
   public static final Field<Cidr> CIDR6 =
       FIELDS
           .value(25, "cidr6", ValueType.SUBNET6, Subnet::cidr6)
-          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byAnyChange())
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.clearable(Loss.byAnyChange()))
           .since(FeatureLevel.REGION)
           .echoed()
           .about(
@@ -91,7 +91,7 @@ public final class SubnetSchema extends Schema<Subnet> {
               "host_routes",
               Limits.HOST_ROUTES,
               subnet -> subnet.dhcpOrDefault().hostRoutes())
-          .is(Dependants.NONE, Allocation.GIVEN, Loss.byAnyChange())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.clearable(Loss.byAnyChange()))
           .since(FeatureLevel.GUESTS)
           .sparse()
           .noColumn()
@@ -118,7 +118,7 @@ public final class SubnetSchema extends Schema<Subnet> {
               "service_ip",
               ValueType.IP,
               subnet -> subnet.services().ip() == 0 ? null : subnet.services().ip())
-          .is(Dependants.NONE, Allocation.GIVEN, Loss.byAnyChange())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.clearable(Loss.byAnyChange()))
           .since(FeatureLevel.REGION)
           .noColumn()
           .about(

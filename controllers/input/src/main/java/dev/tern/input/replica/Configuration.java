@@ -275,12 +275,10 @@ public final class Configuration {
     return ofACaller ? saved.thenCompose(result -> witnessed(result, true)) : saved;
   }
 
-  /** Refuses a change while the disks' last room is kept for more pressing ones. */
-  public void requireRoom() {
+  /** Why the disks' last room is kept for revocations, in words for a 503; or null. */
+  public @Nullable String lackOfRoom() {
     String lack = log.lackOfRoom();
-    if (lack != null) {
-      throw new ApiException(503, lack + ", so only revocations are saved until space is freed");
-    }
+    return lack == null ? null : lack + ", so only revocations are saved until space is freed";
   }
 
   /** Gives a command's result once a caller may be told of it. */

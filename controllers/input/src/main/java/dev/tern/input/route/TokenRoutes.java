@@ -14,6 +14,7 @@ import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Access.Role;
 import dev.tern.config.store.Catalog;
 import dev.tern.input.api.Api;
+import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
@@ -87,6 +88,10 @@ public record TokenRoutes(Configuration configuration, Workers workers) {
   }
 
   private CompletableFuture<Response> issue(Call call, Role role, String name) {
+    String lack = configuration.lackOfRoom();
+    if (lack != null) {
+      throw new ApiException(503, lack);
+    }
     String key =
         Objects.requireNonNullElseGet(call.idempotencyKey(), () -> UUID.randomUUID().toString());
     byte[] seed =

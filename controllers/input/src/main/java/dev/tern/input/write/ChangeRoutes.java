@@ -64,7 +64,8 @@ public record ChangeRoutes(
     StartupQueue startupQueue,
     Settler settler,
     Timeline timeline,
-    Workers workers) {
+    Workers workers,
+    LastRoom lastRoom) {
   static final String OPTIONS = "?wait&timeout&dry_run&spare_running&spare_enabled";
   private static final int SHORT_BODY_BYTES = 8 << 10;
 
@@ -172,9 +173,10 @@ public record ChangeRoutes(
   }
 
   private CompletableFuture<Result> submit(Call call, Change change, Command command) {
-    if (!change.ops().stream().allMatch(Operation::plainlyRevokes)) {
-      configuration.requireRoom();
-    }
+    return lastRoom.admit(call, change, command, () -> queue(call, change, command));
+  }
+
+  private CompletableFuture<Result> queue(Call call, Change change, Command command) {
     String tenant = Cost.tenantOf(call.access(), change.ops());
     return new Submitter(
             configuration,
@@ -220,6 +222,7 @@ public record ChangeRoutes(
 
   /** A retry gets its first answer, though a port has come up since, or Tern has grown stricter. */
   private CompletableFuture<Result> refuse(Call call, Change change, Problem problem) {
+    lastRoom.spendOn(call, Submitter.command(call, change));
     return refuse(
         call,
         Cost.tenantOf(call.access(), change.ops()),
@@ -228,6 +231,7 @@ public record ChangeRoutes(
   }
 
   CompletableFuture<Result> refuse(Call call, Command.Revert revert, Problem problem) {
+    lastRoom.spendOn(call, revert);
     return refuse(
         call, revert.reverting().tenant(), earlier -> earlier.to(call, revert, problem), problem);
   }

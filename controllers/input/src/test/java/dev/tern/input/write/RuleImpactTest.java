@@ -115,7 +115,8 @@ class RuleImpactTest {
                     List.of(),
                     List.of(),
                     List.of(),
-                    List.of()));
+                    List.of(),
+                    run.revoking()));
         List<Cost> costs = new ArrayList<>();
         machine.apply(0, List.of(new Command.Submit(Caller.OPERATOR, change).encode()), costs::add);
         assertThat(costs.getFirst().rules())
