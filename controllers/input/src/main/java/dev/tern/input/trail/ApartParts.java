@@ -163,7 +163,7 @@ final class ApartParts implements AutoCloseable {
   /** Puts on the disk what is written, and what can be in a short time. */
   void sync(long group) throws IOException {
     awaitWritten(group);
-    for (Path path : unsynced) {
+    for (Path path : List.copyOf(unsynced)) {
       unsynced.remove(path);
       try {
         Disk.sync(path);
