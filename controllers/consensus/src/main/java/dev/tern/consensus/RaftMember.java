@@ -142,7 +142,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
       peers = new Peers(loop, member, process, () -> folder.promises().cluster(), new Arrivals());
       narrowLeader = new NarrowLeader(self, peers, settings.tickNanos(), loop::nanoTime);
-      offers = new SnapshotOffers(loop, node, schedule, applier, peers, leadership);
+      offers = new SnapshotOffers(loop, node, folder, schedule, applier, peers, leadership);
       proposers =
           new Proposers<>(
               proposer(process, peers::link), proposer(UniqueIds.next(), peers::sideLink));

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
+import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.jraft.CorrectedReplies;
 import dev.tern.consensus.net.Peers;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotOffers {
   private final Loop loop;
   private final NodeImpl node;
+  private final DataFolder folder;
   private final SnapshotSchedule schedule;
   private final Applier<?> applier;
   private final Peers peers;
@@ -27,12 +29,14 @@ final class SnapshotOffers {
   SnapshotOffers(
       Loop loop,
       NodeImpl node,
+      DataFolder folder,
       SnapshotSchedule schedule,
       Applier<?> applier,
       Peers peers,
       Leadership leadership) {
     this.loop = loop;
     this.node = node;
+    this.folder = folder;
     this.schedule = schedule;
     this.applier = applier;
     this.peers = peers;
@@ -63,8 +67,13 @@ final class SnapshotOffers {
     return laggards.watch(request, replacingIfUnusable(install, callback));
   }
 
+  /** JRaft makes the folder under a lock that elections need, so the wait for room comes first. */
   private void write() {
-    Thread.startVirtualThread(() -> node.snapshot(_ -> schedule.ended()));
+    Thread.startVirtualThread(
+        () -> {
+          folder.awaitRoomForSnapshot();
+          node.snapshot(_ -> schedule.ended());
+        });
   }
 
   /**

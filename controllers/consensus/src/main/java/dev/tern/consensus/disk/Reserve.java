@@ -49,7 +49,7 @@ final class Reserve {
   /** Comes before a short write that cannot be done again. */
   static void makeRoom(Path folder) throws IOException {
     Path probe = folder.resolve("room");
-    Files.delete(using(probe, () -> Files.write(probe, new byte[PIECE_BYTES / 8])));
+    Files.deleteIfExists(using(probe, () -> Files.write(probe, new byte[PIECE_BYTES / 8])));
   }
 
   private static Optional<Path> above(Path path) {

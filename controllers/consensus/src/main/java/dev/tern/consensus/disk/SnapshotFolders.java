@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
 final class SnapshotFolders extends LocalSnapshotStorage {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotFolders.class);
 
+  /** Something else may take the room that was just made. JRaft stops if the last try fails. */
+  private static final int CREATIONS = 10;
+
   private final DataFolder folder;
   private final RaftOptions options;
   private final Map<Long, byte[]> lists = new ConcurrentHashMap<>();
@@ -81,12 +84,11 @@ final class SnapshotFolders extends LocalSnapshotStorage {
 
   @Override
   public @Nullable SnapshotWriter create() {
-    try {
-      Reserve.makeRoom(folder.snapshots());
-    } catch (IOException e) {
-      LOG.warn("cannot make room for a snapshot: {}", e.toString());
-    }
     SnapshotWriter plain = super.create();
+    for (int left = CREATIONS; plain == null && left > 0; left--) {
+      folder.awaitRoomForSnapshot();
+      plain = super.create();
+    }
     if (plain == null) {
       return null;
     }
