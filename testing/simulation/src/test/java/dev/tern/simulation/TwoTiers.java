@@ -1,6 +1,6 @@
 package dev.tern.simulation;
 
-import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 
 import dev.tern.chassis.OtherRelease;
 import dev.tern.chassis.model.ModelSwitch;
@@ -144,7 +144,7 @@ final class TwoTiers {
     if (leader() == null && !able.isEmpty()) {
       leader = able.get(world.random().nextInt(able.size()));
     }
-    world.after(ofMillis(1000), this::elect);
+    world.after(ofSeconds(1), this::elect);
   }
 
   Result commit(Command command) {
