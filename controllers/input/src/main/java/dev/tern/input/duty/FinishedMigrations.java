@@ -24,11 +24,9 @@ import dev.tern.model.Resource;
 import dev.tern.model.Tenant;
 import dev.tern.node.Json;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -43,7 +42,10 @@ import tools.jackson.databind.node.ObjectNode;
  * switch that it left may drop the tenant. The member on duty does so by an ordinary change.
  */
 public final class FinishedMigrations implements Consumer<Group> {
-  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** For packets that were still on their way when the last switch learnt of the move. */
+  private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
    * After this, late switches are not waited for if the one that the port left is out of reach. It
@@ -53,17 +55,24 @@ public final class FinishedMigrations implements Consumer<Group> {
 
   private static final int MOST_AT_ONCE = 100;
 
-  /** A port as it was after a group. */
-  private record Moved(Port port, long group, long since) {}
+  /**
+   * A port as it was after a group.
+   *
+   * @param due null until its migration may end
+   */
+  private record Moved(Port port, long group, long since, @Nullable Due due) {
+    Moved(Port port, long group, long since) {
+      this(port, group, since, null);
+    }
+  }
+
+  /**
+   * @param staying the sources that go on relaying
+   */
+  private record Due(long from, List<Port.Binding> staying) {}
 
   private final LongSupplier clockNanos;
   private final NavigableMap<Integer, Moved> byKey = new ConcurrentSkipListMap<>();
-
-  /**
-   * Those that the last review found due, with the sources that go on relaying. Packets were then
-   * still on their way.
-   */
-  private final Map<Moved, List<Port.Binding>> due = new ConcurrentHashMap<>();
 
   private volatile boolean complete;
   private long lastGroup = -1;
@@ -97,11 +106,16 @@ public final class FinishedMigrations implements Consumer<Group> {
   public void addTo(
       Duties duties, Configuration configuration, InstallWaits waits, Executor worker) {
     var changes = new OwnChanges(configuration::submit, clockNanos);
-    duties.every(PERIOD_NANOS, () -> review(configuration, waits, changes, worker));
+    duties.every(PERIOD_NANOS, () -> review(configuration, waits, changes, worker, duties.loop()));
   }
 
+  /** A full review that has got somewhere is followed by the next at once. */
   private void review(
-      Configuration configuration, InstallWaits waits, OwnChanges changes, Executor worker) {
+      Configuration configuration,
+      InstallWaits waits,
+      OwnChanges changes,
+      Executor worker,
+      Executor loop) {
     if (!underWay.isDone()) {
       return;
     }
@@ -110,7 +124,6 @@ public final class FinishedMigrations implements Consumer<Group> {
       underWay = CompletableFuture.runAsync(() -> findAll(configuration.current()), worker);
       return;
     }
-    due.keySet().removeIf(moved -> !moved.equals(byKey.get(moved.port.key())));
     List<Moved> some = nextInTurn();
     if (!some.isEmpty()) {
       underWay =
@@ -133,7 +146,19 @@ public final class FinishedMigrations implements Consumer<Group> {
                                                       changes,
                                                       worker))
                                           .toArray(CompletableFuture[]::new))));
+      var _ =
+          underWay.thenAcceptAsync(
+              _ -> {
+                if (some.size() == MOST_AT_ONCE && some.stream().anyMatch(this::hasGoneOn)) {
+                  review(configuration, waits, changes, worker, loop);
+                }
+              },
+              loop);
     }
+  }
+
+  private boolean hasGoneOn(Moved moved) {
+    return !moved.equals(byKey.get(moved.port.key()));
   }
 
   private CompletableFuture<IntPredicate> lostSwitches(List<Moved> some, InstallWaits waits) {
@@ -146,10 +171,12 @@ public final class FinishedMigrations implements Consumer<Group> {
   }
 
   private List<Moved> nextInTurn() {
+    long now = clockNanos.getAsLong();
     List<Moved> some =
         Stream.concat(
                 byKey.tailMap(lastReviewed, false).values().stream(),
                 byKey.headMap(lastReviewed, true).values().stream())
+            .filter(moved -> moved.due == null || now - moved.due.from >= 0)
             .limit(MOST_AT_ONCE)
             .toList();
     lastReviewed = some.isEmpty() ? lastReviewed : some.getLast().port.key();
@@ -163,8 +190,8 @@ public final class FinishedMigrations implements Consumer<Group> {
       InstallWaits waits,
       OwnChanges changes,
       Executor worker) {
-    List<Port.Binding> staying = due.get(moved);
-    if (staying == null) {
+    Due due = moved.due;
+    if (due == null) {
       List<Port.Binding> sources = moved.port.sources();
       List<Port.Binding> running =
           sources.stream().filter(at -> !(overdue(moved) && lost.test(at.switchKey()))).toList();
@@ -173,7 +200,13 @@ public final class FinishedMigrations implements Consumer<Group> {
           .thenAccept(
               everywhere -> {
                 if (everywhere || !running.equals(sources)) {
-                  due.put(moved, everywhere ? List.of() : running);
+                  var found =
+                      new Due(
+                          clockNanos.getAsLong() + GRACE_NANOS, everywhere ? List.of() : running);
+                  byKey.replace(
+                      moved.port.key(),
+                      moved,
+                      new Moved(moved.port, moved.group, moved.since, found));
                 }
               });
     }
@@ -183,7 +216,7 @@ public final class FinishedMigrations implements Consumer<Group> {
       return CompletableFuture.completedFuture(false);
     }
     return configuration
-        .peek(machine -> clearing(machine, moved, staying))
+        .peek(machine -> clearing(machine, moved, due.staying))
         .thenCompose(
             command ->
                 command

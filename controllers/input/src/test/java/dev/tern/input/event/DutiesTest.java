@@ -43,6 +43,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -110,6 +111,23 @@ class DutiesTest {
     migrate("bolt", 1);
     eventually(() -> !api.get("/v1/tenants/bolt/ports/p0").ok().hasNonNull("migrated_from"));
     assertThat(api.get("/v1/tenants/acme/ports/p0").ok().hasNonNull("migrated_from")).isTrue();
+  }
+
+  @Test
+  void thousandsOfMigrationsEndTogetherButNoneAtOnce() {
+    IntStream.range(0, 24).forEach(i -> api.addTenant("t" + i));
+    IntStream.range(0, 24).forEach(i -> migrate("t" + i, 250));
+    IntSupplier left =
+        () ->
+            api.get("/v1/resources?kind=port&limit=1&migrated_from=hv-0").ok().path("items").size();
+    assertThat(left.getAsInt()).isOne();
+    chassis.reportTo(inputs.cluster().inputs());
+    eventually(() -> left.getAsInt() == 0);
+
+    long began = System.nanoTime();
+    migrate("acme", 1);
+    eventually(() -> left.getAsInt() == 0);
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(500));
   }
 
   @Test
