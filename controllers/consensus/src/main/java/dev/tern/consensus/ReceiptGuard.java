@@ -167,7 +167,11 @@ final class ReceiptGuard {
     Set<String> removed = removed().keySet();
     shown.receipts().stream()
         .filter(it -> !removed.contains(it.giver()) || it.hasOpening())
-        .forEach(receiptComparison::shown);
+        .forEach(
+            it -> {
+              receiptComparison.shown(it);
+              applier.shown(it.group());
+            });
     long cluster = folder.promises().cluster();
     if (awaitsFirstHearing()
         && !justBegun

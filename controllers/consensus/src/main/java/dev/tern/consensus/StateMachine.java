@@ -47,8 +47,11 @@ public interface StateMachine<R> {
   /**
    * Asked of the leader alone, whose first entry will start a new history. All earlier entries are
    * applied. The answer need not be deterministic.
+   *
+   * @param inReceipts the highest group in the receipts that this member was shown, also those of
+   *     an earlier cluster
    */
-  default Opening openHistory(boolean restored) {
+  default Opening openHistory(boolean restored, long inReceipts) {
     return Opening.plain();
   }
 

@@ -35,6 +35,9 @@ final class ListMachine implements StateMachine<Integer> {
 
   CompletableFuture<Void> mayLoad = CompletableFuture.completedFuture(null);
 
+  /** What the last history that it opened had to clear. */
+  volatile long openedPast;
+
   final AtomicInteger terms = new AtomicInteger();
 
   private final List<String> commands = new ArrayList<>();
@@ -88,7 +91,8 @@ final class ListMachine implements StateMachine<Integer> {
   }
 
   @Override
-  public synchronized Opening openHistory(boolean restored) {
+  public synchronized Opening openHistory(boolean restored, long inReceipts) {
+    openedPast = inReceipts;
     return mayBreak() ? Opening.plain() : new Opening(0, 0, List.of(RAISE.getBytes(UTF_8)), false);
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.consensus.disk.NoteFile;
 import dev.tern.node.Pause;
+import dev.tern.node.receipt.Receipt;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,6 +107,21 @@ class NewHistoriesTest {
     members.awaitReady();
     members.running.values().forEach(each -> each.log().doubt(0, "a switch knows more", false));
     members.awaitWaiting("b", "a switch knows more");
+  }
+
+  @Test
+  void aNewHistoryClearsTheGroupsInReceiptsAlsoOfAnEarlierCluster() {
+    long lost = 9_000_000_000L;
+    members = new Members(root, Map.of(), "a");
+    members.startWitness("logical");
+    members.leaveWithWitness(Receipt.of(7, "earlier", false, 1, 1, 0, lost));
+    members.found().save("a", "before");
+    members.awaitReceipt("a");
+    members.log("a").doubt(members.log("a").era(), "a switch knows more", true);
+    members.vouchOnceAsked("a");
+
+    assertThat(members.read("a")).containsExactly("before", BREAK);
+    assertThat(members.machine("a").openedPast).isEqualTo(lost);
   }
 
   @Test

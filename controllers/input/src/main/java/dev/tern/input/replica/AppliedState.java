@@ -101,10 +101,13 @@ public final class AppliedState implements StateMachine<Result> {
   }
 
   @Override
-  public Opening openHistory(boolean restored) {
+  public Opening openHistory(boolean restored, long inReceipts) {
     HistoryOpening opening =
         machine.openHistory(
-            restored, System.currentTimeMillis(), witnessed.getAsLong(), new Random());
+            restored,
+            System.currentTimeMillis(),
+            Math.max(inReceipts, witnessed.getAsLong()),
+            new Random());
     List<byte[]> commands = opening.commands().stream().map(Command::encode).toList();
     return new Opening(opening.timeMillis(), opening.level(), commands, opening.skips());
   }
