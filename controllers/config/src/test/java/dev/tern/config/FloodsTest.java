@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tenant acme has a network with broadcast beside its plain one. */
 class FloodsTest {
@@ -100,8 +101,8 @@ class FloodsTest {
         "put port acme/more {subnet: 'lan', switch: 'hv-2'}", "patch port acme/a {enabled: false}");
   }
 
-  @Test
-  void theSpanIsLimitedOnlyWhileThereAreFloods() {
+  /** Takes acme to its limit, and gives what would bind a port to any of those switches. */
+  private IntFunction<String> spread() {
     int most = Limits.SWITCHES_WITH_FLOODS;
     accept(
         most,
@@ -111,6 +112,38 @@ class FloodsTest {
     IntFunction<String> bind =
         i -> "put port acme/p%1$d {subnet: 'lan', switch: 's%1$d'}".formatted(i);
     accept(most - 1, bind);
+    return bind;
+  }
+
+  @Test
+  void aRouterCannotTakeTheTenantPastItsSpan() {
+    var _ = spread();
+    driver.accept("put external_network public {cidr: '203.0.113.0/24', switches: ['hv-2']}");
+    String router = "put router acme/r {external_network: 'public'}";
+    assertThat(driver.refuse(router)).contains("at most 320 switches");
+    driver.accept("patch external_network public {switches: ['hv-1']}", router);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"down_switches: ['hv-1']", "switches: ['hv-2']"})
+  void aTenantThatANewGatewayHasTakenPastItMayDoAllButSpread(String move) {
+    IntFunction<String> bind = spread();
+    driver.accept(
+        "put external_network public {cidr: '203.0.113.0/24', switches: ['hv-1', 'hv-2'], down_switches: ['hv-2']}",
+        "put router acme/r {external_network: 'public'}");
+    driver.accept("patch external_network public {%s}".formatted(move));
+    assertThat(driver.field("router acme/r", "gateway_switch")).isEqualTo("hv-2");
+
+    driver.accept("patch port acme/p1 {migrating_to: 's2'}");
+    driver.accept("put port acme/more {subnet: 'lan', switch: 's3'}");
+    assertThat(driver.refuse(bind.apply(Limits.SWITCHES_WITH_FLOODS - 1)))
+        .contains("at most 320 switches");
+  }
+
+  @Test
+  void theSpanIsLimitedOnlyWhileThereAreFloods() {
+    int most = Limits.SWITCHES_WITH_FLOODS;
+    IntFunction<String> bind = spread();
     assertThat(driver.refuse(bind.apply(most - 1))).contains("at most 320 switches");
 
     driver.accept("patch network acme/lan {broadcast: false}", bind.apply(most - 1));

@@ -111,6 +111,7 @@ public enum Feature {
   TENURE_ROUNDS(FeatureLevel.STEADY),
 
   EXISTING_FLOATING_IPS_PUT_BACK(FeatureLevel.STRICT),
+  FLOODS_LIMITED_BY_GROWTH(FeatureLevel.STRICT),
   KEPT_SHORTFALLS(FeatureLevel.STRICT),
   SEGMENT_OWNERS(FeatureLevel.STRICT);
 

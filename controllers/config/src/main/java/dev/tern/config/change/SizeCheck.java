@@ -3,11 +3,13 @@ package dev.tern.config.change;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.NetworkSchema;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.RuleEstimate;
 import dev.tern.config.store.Store;
+import dev.tern.config.store.TenantResources;
 import dev.tern.config.table.SmallMap;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
@@ -32,12 +34,27 @@ final class SizeCheck {
 
   private final SmallMap checked = new SmallMap();
 
+  /** How many switches each tenant that had floods was on before the change. */
+  private final SmallMap spans = new SmallMap();
+
+  /** Whether the change writes an external network, which may move tenants to other gateways. */
+  private boolean movesGateways;
+
   /** Made before the store is touched. */
   SizeCheck(Store store, Collection<Draft> drafts, int level) {
     this.store = store;
     this.drafts = drafts;
     this.level = level;
+    String last = "";
     for (Draft draft : drafts) {
+      movesGateways |= draft.name.kind() == Kind.EXTERNAL_NETWORK;
+      if (draft.name.kind().inTenant() && !draft.name.tenant().equals(last)) {
+        last = draft.name.tenant();
+        TenantResources holdings = store.holdings(store.keyOf(ResourceName.ofTenant(last)));
+        if (holdings.estimate().floods()) {
+          spans.put(holdings.key, holdings.estimate().switches());
+        }
+      }
       if (isNew(draft)) {
         draft.countBefore = store.countAround(draft.name);
         if (draft.name.kind() == Kind.TENANT && Feature.NEW_TENANTS_COUNTED.at(level)) {
@@ -57,6 +74,10 @@ final class SizeCheck {
           }
           if (resource instanceof Port port) {
             checkFloods(port, draft.continued());
+          } else if (Feature.FLOODS_LIMITED_BY_GROWTH.at(level)
+              && !resource.bindings().isEmpty()
+              && (draft.writtenBy >= 0 || !movesGateways)) {
+            checkGateway(resource, draft.continued());
           }
           if (resource.kind().inTenant() && !checked.containsKey(resource.tenant())) {
             checked.put(resource.tenant(), 0);
@@ -168,7 +189,6 @@ final class SizeCheck {
     }
   }
 
-  /** A gateway may take the tenant a little further, since no failover can be refused. */
   private void checkFloods(Port port, @Nullable Resource before) {
     RuleEstimate estimate = store.holdings(port.tenant()).estimate();
     if (!estimate.floods()) {
@@ -180,8 +200,8 @@ final class SizeCheck {
           !(before instanceof Port old
               && (old.link().listens() || !listens)
               && old.bindings().stream().anyMatch(had -> had.switchKey() == at.switchKey()));
-      if (comes && estimate.switches() > Limits.SWITCHES_WITH_FLOODS) {
-        throw tooWideToFlood("be on at most " + Limits.SWITCHES_WITH_FLOODS + " switches");
+      if (comes) {
+        checkSpan(port.tenant(), estimate);
       }
       if (comes
           && listens
@@ -189,6 +209,25 @@ final class SizeCheck {
         throw tooWideToFlood(
             "have at most " + Limits.PORTS_ON_A_SWITCH_WITH_FLOODS + " such ports on one switch");
       }
+    }
+  }
+
+  private void checkGateway(Resource resource, @Nullable Resource before) {
+    RuleEstimate estimate = store.holdings(resource.tenant()).estimate();
+    if (estimate.floods()
+        && (before == null
+            || before.bindings().isEmpty()
+            || before.bindings().getFirst().switchKey()
+                != resource.bindings().getFirst().switchKey())) {
+      checkSpan(resource.tenant(), estimate);
+    }
+  }
+
+  /** A failover may have taken the tenant past the limit. It may then do all but spread further. */
+  private void checkSpan(int tenant, RuleEstimate estimate) {
+    int had = Feature.FLOODS_LIMITED_BY_GROWTH.at(level) ? spans.getOrDefault(tenant, 0) : 0;
+    if (estimate.switches() > Math.max(had, Limits.SWITCHES_WITH_FLOODS)) {
+      throw tooWideToFlood("be on at most " + Limits.SWITCHES_WITH_FLOODS + " switches");
     }
   }
 
