@@ -109,7 +109,10 @@ public final class DenseChanges {
           .put("switch", name(Kind.SWITCH))
           .putArray("allowed_address_pairs")
           .addObject()
-          .put("ip", "10.0.0.9");
+          .put("ip", providers ? "10.0.0." + (8 + part) : "10.0.0.9");
+      if (providers) { // On one segment, the tenants must keep clear of each other.
+        op("patch", Kind.PORT, tenant, "port" + i).put("ip", "10.0.0." + (2 + 2 * part + i));
+      }
     }
     op("put", Kind.FLOATING_IP, tenant, "floating_ip0")
         .put("external_network", "external_network0")

@@ -92,6 +92,7 @@ class ProviderNetworksTest {
       patch external_network v200 {vlan: 4095}                   | 4094
       patch external_network v100 {cidr: '192.0.2.0/23'}         | is no range of its physical segment
       patch external_network v100 {gateway_ip: '192.0.2.1'}      | must be its physical router
+      patch external_network v100 {pool: '192.0.2.16/28'}        | would lose 192.0.2.8, which port acme/a still uses
       delete external_network v100                               | still refers to it
       patch network acme/lan {external_network: null}            | cannot change
       patch network acme/net {external_network: 'v200'}          | cannot change
@@ -105,6 +106,24 @@ class ProviderNetworksTest {
       """)
   void whatCannotWorkIsRefusedWithItsReason(String op, String reason) {
     assertThat(driver.refuse(op)).contains(reason);
+  }
+
+  @Test
+  void oneChangeFillsThePoolsOfTwoVlansThatHaveTheSameAddresses() {
+    driver.accept(
+        "put network bolt/far {external_network: 'v200'}",
+        "put subnet bolt/far {network: 'far', cidr: '192.0.2.0/24'}",
+        "put port acme/b {subnet: 'lan'}",
+        "patch port acme/a {description: 'saved again'}",
+        "put port bolt/a {subnet: 'far'}",
+        "put floating_ip bolt/f {external_network: 'v200'}");
+  }
+
+  @Test
+  void aPortIsNotAllocatedWhatItIsToAvoid() {
+    String port = "put port acme/b {subnet: 'lan', avoid: [7, '192.0.2.9']}";
+    assertThat(driver.refuse(port)).contains("no free address");
+    assertThat(Driver.atLevel(FeatureLevel.STEADY).refuse(port)).contains("avoid", "level 10");
   }
 
   @Test

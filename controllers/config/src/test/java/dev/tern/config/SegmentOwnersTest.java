@@ -7,6 +7,7 @@ import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
+import dev.tern.config.schema.Operation;
 import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import java.util.List;
@@ -280,6 +281,23 @@ class SegmentOwnersTest {
           .contains("only an operator may choose a MAC");
     }
     Driver.accepted(driver.send(BOLT, null, "patch port bolt/own {subnet: 'lan'}"));
+  }
+
+  @Test
+  void aTenantsExportOfADeletedPortComesBackWithAMacOfItsOwn() {
+    join("bolt", "first");
+    driver.accept("put port bolt/b {subnet: 'lan'}");
+    String mac = driver.field("port bolt/b", "mac");
+    String ip6 = driver.field("port bolt/b", "ip6");
+    driver.accept("delete port bolt/b");
+    ConfigMachine replay = driver.copy().machine;
+
+    String export = "put port bolt/b {subnet: 'lan', mac: '%s', ip6: '%s', revision: %d}";
+    Driver.accepted(driver.send(BOLT, null, export.formatted(mac, ip6, Operation.ANY_READ)));
+    assertThat(driver.field("port bolt/b", "mac")).isNotEqualTo(mac);
+    assertThat(driver.field("port bolt/b", "ip6")).isNotEqualTo(ip6);
+    assertThat(replay.replay(driver.lastGroup.changes()).group().records())
+        .isEqualTo(driver.lastGroup.records());
   }
 
   @Test

@@ -4,7 +4,6 @@ import dev.tern.cli.common.OutputOptions;
 import dev.tern.cli.common.ResourceFinder;
 import dev.tern.cli.file.OperationFiles;
 import dev.tern.cli.file.YamlValue;
-import dev.tern.cli.parts.LaterValues;
 import dev.tern.cli.parts.OwnRevisions;
 import dev.tern.cli.parts.PartKey;
 import dev.tern.cli.parts.PartNotes;
@@ -264,9 +263,8 @@ final class FileChange {
                 change.dryRun
                     ? parts.withWhatItNeeds(from, to)
                     : revisions.followedIn(parts.ops().subList(from, to)));
-        List<ObjectNode> later =
-            parts.ops().subList(change.dryRun ? parts.ops().size() : to, parts.ops().size());
-        answers.add(send(LaterValues.avoidedIn(part, later), key.toString()));
+        int later = change.dryRun ? parts.ops().size() : to;
+        answers.add(send(parts.avoidingLater(part, later), key.toString()));
         revisions.saved(answers.getLast().path("resources"));
         from = to;
       } catch (RefusedException refused) {

@@ -217,7 +217,8 @@ public record YamlValue(String file, int line, Node node, int depth) {
           .set("add_members", properties.get("members"))
           .set("remove_members", properties.get("members"));
     }
-    properties.set(Avoided.MEMBER, Avoided.typeFor(kind).describe().apply(Form.ITEM));
+    // An address among them is no number, and stays text.
+    properties.putObject(Avoided.MEMBER).putObject("items").put("type", "integer");
     properties.putObject("if_revision").put("type", "integer");
     properties.putObject("revision").put("type", "integer");
     properties.putObject("cascade").put("type", "boolean");

@@ -2,8 +2,10 @@ package dev.tern.cli.parts;
 
 import dev.tern.cli.common.ResourceFinder;
 import dev.tern.config.field.Allocation;
+import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Avoided;
 import dev.tern.config.schema.Schema;
+import dev.tern.model.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,15 +21,37 @@ import tools.jackson.databind.node.ObjectNode;
  * Some files have no order of {@link Parts} in which all {@link SharedValues} are named before any
  * is left out. So a part tells the cluster which values not to allocate.
  */
-public final class LaterValues {
+final class LaterValues {
   /** Outside addresses are one pool here, and so are ofports whose switch is not given. */
   private record Pool(Allocation.Pool sort, String switchName) {
+    static final Pool ADDRESSES = new Pool(Allocation.Pool.OUTSIDE_ADDRESSES, "");
+
     static Pool of(ObjectNode op, Schema.Allocated value) {
       return new Pool(value.from().pool(), ResourceFinder.composed(op.path("switch")));
     }
   }
 
-  private LaterValues() {}
+  private final SegmentAddresses segments;
+  private final Map<Pool, List<JsonNode>> named = new HashMap<>();
+
+  /**
+   * @param rest the operations of the later parts
+   */
+  LaterValues(List<ObjectNode> rest, SegmentAddresses segments) {
+    this.segments = segments;
+    for (ObjectNode op : rest) {
+      sharedOf(op)
+          .filter(value -> op.hasNonNull(value.field().name()))
+          .forEach(value -> namedIn(Pool.of(op, value)).add(op.get(value.field().name())));
+      if (segments.isOnSegment(ResourceFinder.nameOf(op))) {
+        namedIn(Pool.ADDRESSES).addAll(SegmentAddresses.namedBy(op));
+      }
+    }
+  }
+
+  private List<JsonNode> namedIn(Pool pool) {
+    return named.computeIfAbsent(pool, _ -> new ArrayList<>());
+  }
 
   private static Stream<Schema.Allocated> sharedOf(ObjectNode op) {
     return Schema.of(ResourceFinder.nameOf(op).kind()).shared().stream();
@@ -38,38 +62,34 @@ public final class LaterValues {
     return !op.hasNonNull(field) && (op.has(field) || op.hasNonNull(value.scope().name()));
   }
 
-  /**
-   * The part, with what the rest names spread over the operations that may allocate such values.
-   */
-  public static List<ObjectNode> avoidedIn(List<ObjectNode> part, List<ObjectNode> rest) {
-    Map<Pool, List<JsonNode>> named = new HashMap<>();
-    for (ObjectNode op : rest) {
-      sharedOf(op)
-          .filter(value -> op.hasNonNull(value.field().name()))
-          .forEach(
-              value ->
-                  named
-                      .computeIfAbsent(Pool.of(op, value), _ -> new ArrayList<>())
-                      .add(op.get(value.field().name())));
-    }
+  /** Those from which the operation may have something allocated. */
+  private List<Pool> poolsOf(ObjectNode op) {
+    ResourceName name = ResourceFinder.nameOf(op);
+    boolean onSegment =
+        name.kind() == Kind.PORT && SegmentAddresses.leavesOut(op) && segments.isOnSegment(name);
+    return Stream.concat(
+            sharedOf(op).filter(value -> mayAllocate(op, value)).map(value -> Pool.of(op, value)),
+            onSegment ? Stream.of(Pool.ADDRESSES) : Stream.empty())
+        .toList();
+  }
+
+  /** The part, with these values spread over the operations that may allocate their like. */
+  List<ObjectNode> avoidedIn(List<ObjectNode> part) {
     Map<Pool, Queue<JsonNode>> left = new HashMap<>();
-    List<ObjectNode> avoiding = new ArrayList<>(part);
-    avoiding.replaceAll(
-        op -> {
-          Queue<JsonNode> values =
-              sharedOf(op)
-                  .filter(value -> mayAllocate(op, value))
-                  .findFirst()
-                  .map(
-                      value ->
-                          left.computeIfAbsent(Pool.of(op, value), pool -> valuesIn(pool, named)))
-                  .orElseGet(ArrayDeque::new);
-          ObjectNode copy = values.isEmpty() ? op : op.deepCopy();
-          while (!values.isEmpty() && copy.path(Avoided.MEMBER).size() < Avoided.MOST) {
-            copy.withArrayProperty(Avoided.MEMBER).add(values.remove());
-          }
-          return copy;
-        });
+    List<ObjectNode> avoiding = new ArrayList<>(part.size());
+    for (ObjectNode op : part) {
+      ObjectNode copy = null;
+      for (Pool pool : poolsOf(op)) {
+        Queue<JsonNode> values = left.computeIfAbsent(pool, this::valuesIn);
+        copy = copy != null || values.isEmpty() ? copy : op.deepCopy();
+        while (copy != null
+            && !values.isEmpty()
+            && copy.path(Avoided.MEMBER).size() < Avoided.MOST) {
+          copy.withArrayProperty(Avoided.MEMBER).add(values.remove());
+        }
+      }
+      avoiding.add(copy == null ? op : copy);
+    }
     if (left.values().stream().anyMatch(values -> !values.isEmpty())) {
       throw new IllegalStateException(
           "later parts name too many values for this one to keep clear of; name each outside address and ofport in the files, as an export does");
@@ -77,7 +97,7 @@ public final class LaterValues {
     return avoiding;
   }
 
-  private static Queue<JsonNode> valuesIn(Pool pool, Map<Pool, List<JsonNode>> named) {
+  private Queue<JsonNode> valuesIn(Pool pool) {
     return Stream.of(pool, new Pool(pool.sort, ""))
         .distinct()
         .flatMap(each -> named.getOrDefault(each, List.of()).stream())

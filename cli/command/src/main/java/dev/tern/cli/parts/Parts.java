@@ -50,7 +50,10 @@ public final class Parts {
   /** The size of the operations before each place. */
   private final long[] bytes;
 
+  private final SegmentAddresses segments;
+
   public Parts(List<ObjectNode> given) {
+    segments = new SegmentAddresses(given);
     Map<ResourceName, List<ObjectNode>> stretch = new LinkedHashMap<>();
     for (ObjectNode op : given) {
       if (op.path("cascade").asBoolean(false)) {
@@ -80,6 +83,11 @@ public final class Parts {
 
   public List<ObjectNode> ops() {
     return ops;
+  }
+
+  /** The part, told not to allocate what the operations from this place on name. */
+  public List<ObjectNode> avoidingLater(List<ObjectNode> part, int from) {
+    return new LaterValues(ops.subList(from, ops.size()), segments).avoidedIn(part);
   }
 
   /** Throws if some operations must go together, and no change can hold them. */
@@ -144,7 +152,7 @@ public final class Parts {
                     .thenComparing(it -> leavesOut(written, it, "ip", "external_ip"))
                     .thenComparing(it -> leavesOut(written, it, "ofport")))
             .toList();
-    var shared = new SharedValues(written);
+    var shared = new SharedValues(written, segments);
     Set<ResourceName> concerned = new HashSet<>(shared.naming());
     concerned.addAll(shared.leaving());
     Set<ResourceName> together = toGoTogether(concerned, written);

@@ -24,11 +24,19 @@ final class SharedValues {
   private final Set<ResourceName> leaving = new HashSet<>();
   private final Set<ResourceName> namingPrefixes = new HashSet<>();
 
-  SharedValues(Map<ResourceName, List<ObjectNode>> written) {
+  SharedValues(Map<ResourceName, List<ObjectNode>> written, SegmentAddresses segments) {
     Map<Pool, Set<ResourceName>> named = new EnumMap<>(Pool.class);
     Map<Pool, Set<ResourceName>> leftOut = new EnumMap<>(Pool.class);
     written.forEach(
         (name, ops) -> {
+          if (segments.mayBeOnSegment(name)) {
+            if (ops.stream().anyMatch(op -> !SegmentAddresses.namedBy(op).isEmpty())) {
+              named.computeIfAbsent(Pool.OUTSIDE_ADDRESSES, _ -> new HashSet<>()).add(name);
+            }
+            if (name.kind() == Kind.PORT && give(ops, "subnet") && !give(ops, "ip")) {
+              leftOut.computeIfAbsent(Pool.OUTSIDE_ADDRESSES, _ -> new HashSet<>()).add(name);
+            }
+          }
           for (Schema.Allocated value : Schema.of(name.kind()).shared()) {
             if (give(ops, value.field().name())) {
               named.computeIfAbsent(value.from().pool(), _ -> new HashSet<>()).add(name);

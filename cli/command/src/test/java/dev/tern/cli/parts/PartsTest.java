@@ -129,6 +129,40 @@ class PartsTest {
     assertThat(cluster.machine().count(Kind.SUBNET)).isEqualTo(32);
   }
 
+  /** They need all of the pool. A port that names its ofport goes ahead, with no address. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "7, false", "1, true", "7, true"})
+  void norAnAddressOfASegment(int mostInAPart, boolean ofports) {
+    externalNetwork().put("pool", "100.64.0.32/27");
+    for (String tenant : List.of("alpha", "omega")) {
+      put(Kind.TENANT, "", tenant);
+      put(Kind.NETWORK, tenant, "n").put("external_network", "x");
+      put(Kind.SUBNET, tenant, "s").put("network", "n").put("cidr", "100.64.0.0/18");
+    }
+    for (int i = 0; i < 8; i++) {
+      ObjectNode port = put(Kind.PORT, "alpha", "p" + i).put("subnet", "s").put("switch", "hv");
+      var _ = ofports ? port.put("ofport", 100 + i) : port;
+      put(Kind.FLOATING_IP, "alpha", "f" + i).put("external_network", "x");
+      put(Kind.PORT, "omega", "p" + i)
+          .put("subnet", "s")
+          .put("switch", "hv")
+          .put("ip", "100.64.0." + (32 + 4 * i));
+      put(Kind.FLOATING_IP, "omega", "f" + i)
+          .put("external_network", "x")
+          .put("ip", "100.64.0." + (34 + 4 * i));
+    }
+    cluster.apply(Caller.OPERATOR, ops, mostInAPart);
+    assertThat(cluster.machine().count(Kind.PORT)).isEqualTo(16);
+  }
+
+  @Test
+  void portsOfNetworksThatAreSavedAlreadyMayBeOnASegment() {
+    IntStream.range(0, 25_000).forEach(i -> put(Kind.PORT, "alpha", "p" + i).put("subnet", "s"));
+    put(Kind.PORT, "omega", "p").put("subnet", "s").put("ip", "198.51.100.9");
+    split();
+    assertThat(last(Kind.PORT, "ip")).isLessThanOrEqualTo(first(Kind.PORT, "ip"));
+  }
+
   private ObjectNode externalNetwork() {
     put(Kind.SWITCH, "", "hv")
         .put("address", "tcp:h:1")

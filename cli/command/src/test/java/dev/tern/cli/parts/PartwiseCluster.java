@@ -33,8 +33,7 @@ record PartwiseCluster(ConfigMachine machine) {
     var parts = new Parts(ops);
     for (int from = 0, to; from < ops.size(); from = to) {
       to = parts.end(from, mostInAPart);
-      var part =
-          LaterValues.avoidedIn(parts.ops().subList(from, to), parts.ops().subList(to, ops.size()));
+      var part = parts.avoidingLater(parts.ops().subList(from, to), to);
       assertThat(submit(caller, part))
           .as("from %s", part.getFirst())
           .isInstanceOf(Result.Accepted.class);

@@ -40,9 +40,7 @@ final class AddressGuard {
     ReleasedAddresses released = state.numbers.addresses;
     return released.holder(ip, tenant) != null
         || restOfHeldRange(network, ip) > 0
-        || SegmentRanges.taking(
-                state.numbers.segments.released(), network.segment(), network, ip, tenant)
-            != null
+        || SegmentRanges.taking(state.numbers.segments.released(), network, ip, tenant) != null
         || (Feature.PROVIDER_NETWORKS.at(level)
             && released.holder(ReleasedAddresses.standIn(network, IpAddress.v4(ip)), tenant)
                 != null);

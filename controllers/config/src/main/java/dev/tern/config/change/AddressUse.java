@@ -77,9 +77,7 @@ public record AddressUse(long first, long count, Status status, @Nullable Resour
 
   /** A port that has the address as a pair. */
   private static @Nullable ResourceName lister(State state, ExternalNetwork network, int ip) {
-    var pair =
-        SegmentRanges.taking(
-            state.numbers.segments.listed(), network.segment(), network, ip, Resource.NO_KEY);
+    var pair = SegmentRanges.taking(state.numbers.segments.listed(), network, ip, Resource.NO_KEY);
     return pair == null ? null : state.store.nameOf(state.store.get(Kind.PORT, (int) pair.by()));
   }
 

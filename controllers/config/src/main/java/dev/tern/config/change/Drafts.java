@@ -185,6 +185,11 @@ public final class Drafts {
     return planned && (op.target().kind() == Kind.PORT || op.target().kind() == Kind.TENANT);
   }
 
+  /** Whether a tenant writes the draft back as it was read. */
+  boolean isTenantsExport(Draft draft) {
+    return !byOperator() && draft.writtenBy >= 0 && taken.get(draft.writtenBy).readAt() != 0;
+  }
+
   boolean byOperator() {
     return access.isOperator();
   }

@@ -34,8 +34,6 @@ import dev.tern.node.Feature;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -64,8 +62,8 @@ final class OutsideAddressAllocator {
   private final Drafts drafts;
   private final @Nullable SeatAllocator seatAllocator;
 
-  /** What the change's drafts have or ask for, since some of them are not yet in the store. */
-  private @Nullable IntSet spokenFor;
+  /** Null until an address is allocated. */
+  private @Nullable SpokenFor spokenFor;
 
   /** The offsets in the pools. Null until an address is allocated. */
   private @Nullable Map<Search, FillingRing> rings;
@@ -216,7 +214,7 @@ final class OutsideAddressAllocator {
     List<Range> ranges = network.rangeWith(subnet.cidr()).stream().toList();
     int ip = allocate(it, network, ranges, PortSchema.IP);
     ip = avoidHeld(it, network, ranges, PortSchema.IP, ip);
-    spokenFor().add(ip);
+    spokenFor().add(network.key(), ip);
     return ip;
   }
 
@@ -430,44 +428,14 @@ final class OutsideAddressAllocator {
   private boolean isFree(ExternalNetwork network, Range range, int ip, Skipping skipping) {
     return range.serves(ip)
         && !store.isTaken(OutsideAddressFields.ADDRESSES.claim(network.key(), ip))
-        && !spokenFor().contains(ip)
+        && !spokenFor().has(network, ip)
         && !isSkipped(ip, skipping)
         && !(Feature.PROVIDER_NETWORKS.at(level)
             && isSkipped(ReleasedAddresses.standIn(network, IpAddress.v4(ip)), skipping));
   }
 
-  private IntSet spokenFor() {
-    if (spokenFor == null) {
-      spokenFor = new IntOpenHashSet();
-      for (Draft draft : drafts.all()) {
-        if (Feature.PROVIDER_NETWORKS.at(level) && draft.live) {
-          addSegmentsAddress(draft, spokenFor);
-        }
-        for (Schema.Allocated address : addressesOf(draft.name.kind())) {
-          if (draft.live
-              && draft.fields().get(address.scope()) != null
-              && draft.fields().get(address.field()) instanceof Integer ip) {
-            spokenFor.add(ip.intValue());
-          }
-          if (draft.avoided != null) {
-            spokenFor.addAll(draft.avoided);
-          }
-        }
-      }
-    }
+  private SpokenFor spokenFor() {
+    spokenFor = spokenFor == null ? new SpokenFor(store, drafts, level) : spokenFor;
     return spokenFor;
-  }
-
-  /** Whether it is on a physical segment may not be known yet, and no harm comes if it is not. */
-  private static void addSegmentsAddress(Draft draft, IntSet addresses) {
-    Integer ip =
-        switch (draft.name.kind()) {
-          case PORT -> draft.fields().get(PortSchema.IP);
-          case SUBNET -> draft.fields().get(SubnetSchema.GATEWAY_IP);
-          default -> null;
-        };
-    if (ip != null) {
-      addresses.add(ip.intValue());
-    }
   }
 }

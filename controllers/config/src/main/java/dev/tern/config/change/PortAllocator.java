@@ -18,6 +18,7 @@ import dev.tern.config.store.Store;
 import dev.tern.config.table.SmallMap;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -99,6 +100,9 @@ final class PortAllocator {
       }
     }
     claimed = ports.size() > 1 ? new HashSet<>() : null;
+    if (Feature.SEGMENT_OWNERS.at(level)) {
+      pass(ports, port -> renewExportedMac(port, resolver));
+    }
     pass(ports, this::claimFirm);
     pass(ports, this::noteAvoided);
     pass(ports, this::claimLoose);
@@ -170,6 +174,36 @@ final class PortAllocator {
             misfit ? name.referent(port.subnet.kind(), port.subnet.name()) : name);
       }
     }
+  }
+
+  /**
+   * A tenant's export has the MAC that Tern gave a port. If that port is gone, nothing tells it
+   * from another tenant's MAC. So on a segment the port gets its own, and the address that goes
+   * with it.
+   */
+  private static void renewExportedMac(Placed port, Resolver resolver) {
+    Draft draft = port.draft;
+    Drafts drafts = resolver.drafts();
+    Long given = port.subnet.provider() == null ? null : draft.fields().get(PortSchema.MAC);
+    if (given == null
+        || !looksAllocated(given)
+        || !drafts.isTenantsExport(draft)
+        || resolver.resolve(draft).isAllocated(given)) {
+      return;
+    }
+    long own = draft.continued() instanceof Port old ? old.mac() : mac(draft.key);
+    draft.set(draft.fields().with(PortSchema.MAC, own));
+    drafts.spellOut(draft, PortSchema.MAC, own);
+    IpAddress ip6 = draft.fields().get(PortSchema.IP6);
+    Cidr prefix = port.subnet.cidr6();
+    if (prefix != null && IpAddress.ofMac(prefix, given).equals(ip6)) {
+      draft.set(draft.fields().with(PortSchema.IP6, IpAddress.ofMac(prefix, own)));
+      drafts.spellOut(draft, PortSchema.IP6, IpAddress.ofMac(prefix, own));
+    }
+  }
+
+  static boolean looksAllocated(long mac) {
+    return (mac & ~0xffff_ffffL) == Port.ALLOCATED_MACS;
   }
 
   private void claimFirm(Placed port) {

@@ -8,10 +8,13 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.numbers.Holding;
 import dev.tern.config.numbers.SegmentOwners;
 import dev.tern.config.numbers.SegmentUse;
+import dev.tern.config.schema.OutsideAddressFields;
 import dev.tern.config.schema.PortSchema;
+import dev.tern.config.schema.Unique;
 import dev.tern.config.state.State;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.Store;
+import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
@@ -42,8 +45,6 @@ final class SegmentGuard {
   /** What a draft had before the change, with the datapath of each of its bindings. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Had(Draft draft, OnSegment on, SegmentUse presence, long[] datapaths) {}
-
-  private static final long ANY_SEGMENT = 0;
 
   private final State state;
   private final Store store;
@@ -106,22 +107,18 @@ final class SegmentGuard {
    * the tenant itself lists as a pair.
    */
   long restOfSkipped(ExternalNetwork network, int ip, Skipping skipping, int tenant) {
-    long segment = network.segment();
     if (skipping == Skipping.NOTHING) {
-      return rest(owners.listed(), segment, network, ip, tenant);
+      return rest(owners.listed(), network, ip, tenant);
     }
     long held =
         skipping == Skipping.VACATED_AND_HELD
-            ? rest(owners.released(), segment, network, ip, Resource.NO_KEY)
+            ? rest(owners.released(), network, ip, Resource.NO_KEY)
             : 0;
-    long listed = rest(owners.listed(), segment, network, ip, Resource.NO_KEY);
+    long listed = rest(owners.listed(), network, ip, Resource.NO_KEY);
     return Math.max(Math.max(held, listed), restOfDrafted(network, ip));
   }
 
-  /**
-   * How many addresses from this one on the change itself gives up, or gives to a pair. Which
-   * segment such a pair is on may not be known yet, and no harm comes if it is another.
-   */
+  /** How many addresses from this one on the change itself gives up, or gives to a pair. */
   private long restOfDrafted(ExternalNetwork network, int ip) {
     if (drafted == null) {
       drafted = new TreeSet<>();
@@ -131,23 +128,22 @@ final class SegmentGuard {
         }
       }
       for (Draft port : drafts.of(Kind.PORT)) {
-        for (Cidr range : port.live ? PortSchema.pairsOf(port.fields()) : List.<Cidr>of()) {
-          drafted.add(new Holding<>(SegmentUse.of(ANY_SEGMENT, range, Integer.MAX_VALUE), 0));
+        List<Cidr> pairs = port.live ? PortSchema.pairsOf(port.fields()) : List.of();
+        int key =
+            pairs.isEmpty() ? Resource.NO_KEY : SpokenFor.externalNetworkOf(store, drafts, port);
+        if (store.find(Kind.EXTERNAL_NETWORK, key) instanceof ExternalNetwork its) {
+          for (Cidr range : pairs) {
+            drafted.add(new Holding<>(SegmentUse.of(its.segment(), range, Integer.MAX_VALUE), 0));
+          }
         }
       }
     }
-    return Math.max(
-        rest(drafted, network.segment(), network, ip, Resource.NO_KEY),
-        rest(drafted, ANY_SEGMENT, network, ip, Resource.NO_KEY));
+    return rest(drafted, network, ip, Resource.NO_KEY);
   }
 
   private static long rest(
-      NavigableSet<Holding<SegmentUse>> uses,
-      long segment,
-      ExternalNetwork network,
-      int ip,
-      int tenant) {
-    return SegmentRanges.rest(SegmentRanges.taking(uses, segment, network, ip, tenant), ip);
+      NavigableSet<Holding<SegmentUse>> uses, ExternalNetwork network, int ip, int tenant) {
+    return SegmentRanges.rest(SegmentRanges.taking(uses, network, ip, tenant), ip);
   }
 
   /** Call once the store has the change's end state. It throws a {@link Refusal}. */
@@ -160,6 +156,7 @@ final class SegmentGuard {
       try {
         if (draft.after instanceof ExternalNetwork network) {
           checkDeclared(network, draft.continued());
+          checkPools(network, draft.continued());
         } else if (now != null) {
           check(now, OnSegment.of(draft.continued()));
         }
@@ -206,6 +203,23 @@ final class SegmentGuard {
       throw addresses.unsettled(
           "a switch that was down at the upgrade may still serve this segment for another tenant; retry once it is back, or is deleted and forgotten",
           stranger.by());
+    }
+  }
+
+  /** Its ports are not saved again with it. One that was outside the pools already may stay. */
+  private void checkPools(ExternalNetwork network, @Nullable Resource before) {
+    if (before instanceof ExternalNetwork old && !old.ranges().equals(network.ranges())) {
+      Unique unique = OutsideAddressFields.ADDRESSES;
+      for (long ip : store.claimed(unique, network.key()).sorted().toArray()) {
+        if (network.rangeOf((int) ip).isEmpty()
+            && old.rangeOf((int) ip).isPresent()
+            && store.owner(unique.claim(network.key(), ip)) instanceof Port port) {
+          throw new Refusal(
+              Code.IN_USE,
+              "the pool would lose %s, which %s still uses"
+                  .formatted(Addresses.ip(port.ip()), store.nameOf(port)));
+        }
+      }
     }
   }
 

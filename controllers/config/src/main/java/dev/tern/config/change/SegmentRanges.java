@@ -45,16 +45,12 @@ final class SegmentRanges {
 
   /** One of the uses by which a tenant other than this takes the address. */
   static @Nullable Holding<SegmentUse> taking(
-      NavigableSet<Holding<SegmentUse>> uses,
-      long segment,
-      ExternalNetwork network,
-      int ip,
-      int tenant) {
+      NavigableSet<Holding<SegmentUse>> uses, ExternalNetwork network, int ip, int tenant) {
     Cidr address = Cidr.of(IpAddress.v4(ip));
     int widest = uses.isEmpty() ? TAKES_NONE : widest(network, address);
     return widest == TAKES_NONE
         ? null
-        : SegmentUse.of(segment, address, tenant).rivalAmong(uses, widest);
+        : SegmentUse.of(network.segment(), address, tenant).rivalAmong(uses, widest);
   }
 
   /** How many addresses from this one on lie in the use that is {@link #taking} it. */

@@ -177,7 +177,7 @@ record Writing(Resolver resolver, Draft draft, int tenant, long revision) implem
 
   @Override
   public boolean isAllocated(long mac) {
-    if ((mac & ~0xffff_ffffL) != Port.ALLOCATED_MACS) {
+    if (!PortAllocator.looksAllocated(mac)) {
       return false;
     }
     return !Feature.SEGMENT_OWNERS.at(level())

@@ -64,6 +64,11 @@ public final class Levels {
       if (!op.avoid().isEmpty() && !has(Feature.AVOIDED_ADDRESSES)) {
         throw tooLow(FeatureLevel.REGION).in(Avoided.MEMBER).at(i, op.target());
       }
+      int avoiding =
+          op.avoid().isEmpty() ? 0 : Avoided.typeFor(kind).level().applyAsInt(op.avoid());
+      if (avoiding > current()) {
+        throw tooLow(avoiding).in(Avoided.MEMBER).at(i, op.target());
+      }
       if (kind.level() > current()) {
         throw tooLow(kind.level()).in("kind").at(i, op.target());
       }

@@ -20,8 +20,8 @@ import tools.jackson.core.JsonGenerator;
  *     #ANY_REVISION}
  * @param readAt the revision of the read that this writes back, or 0. It may not change a resource
  *     that has another by now
- * @param avoid outside addresses, or for a port ofports of its switch, that the change may not
- *     allocate to anything, since a later one will name them
+ * @param avoid outside addresses, and for a port also ofports of its switch, that the change may
+ *     not allocate to anything, since a later one will name them
  */
 public record Operation(
     Verb verb,

@@ -155,7 +155,7 @@ final class ApiDocument {
                 .apply(Form.ITEM)
                 .put(
                     "description",
-                    "Values that the change must not allocate, since a later one will name them: outside addresses, or for a port, ofports of its switch."));
+                    "Values that the change must not allocate, since a later one will name them: outside addresses, and for a port also ofports of its switch."));
       }
       if (verb == Verb.DELETE && kind.cascades()) {
         properties.putObject("cascade").put("type", "boolean");
