@@ -1,4 +1,6 @@
 import com.sun.management.ThreadMXBean;
+import dev.tern.config.store.Past;
+import dev.tern.config.store.Former;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Caller;
 import dev.tern.config.command.Change;
@@ -36,7 +38,7 @@ void main(String[] args) throws Exception {
     machine.apply(0, List.of(change(ops.toString())));
   }
   Path folder = Path.of(args[0]);
-  var trail = new PastTrail(folder, Tuning.DEFAULTS, () -> 0, () -> 0);
+  var trail = new PastTrail(folder, Tuning.DEFAULTS, () -> 0, () -> 0, () -> 1L << 40, machine::catalog);
   var freely = new PastSearch.Pace(() -> {}, _ -> {});
   Catalog first = machine.catalog();
   for (int round = 1; round <= 4; round++) {
@@ -62,6 +64,14 @@ void main(String[] args) throws Exception {
     long reading = -cpu.getCurrentThreadCpuTime();
     new WayBack(trail.search(freely), machine.catalog(), first.position().group(), "t7", null);
     reading += cpu.getCurrentThreadCpuTime();
+    long seeking = -cpu.getCurrentThreadCpuTime();
+    trail.search(freely).read(machine.position(), first.position().group(), new Past.Reader() {
+      public boolean wants(int owner) { return true; }
+      public boolean mayNeed(Former former) { return false; }
+      public void undo(Former former) {}
+    });
+    seeking += cpu.getCurrentThreadCpuTime();
+    IO.println("through all owners: %d ms".formatted(seeking / 1_000_000));
     long leaping = -cpu.getCurrentThreadCpuTime();
     Rewind.between(first, machine.catalog(), _ -> {});
     leaping += cpu.getCurrentThreadCpuTime();

@@ -198,6 +198,14 @@ class RevertPlanTest {
   }
 
   @Test
+  void soIsAPoolThatNoLongerHasItsRoutersAddress() {
+    change("delete tenant acme {cascade: true}", "delete tenant bolt {cascade: true}");
+    change("patch external_network public {pool: '203.0.113.8/29'}");
+
+    assertThat(Driver.refused(revert(Caller.OPERATOR))).contains("router acme/edge", "pool");
+  }
+
+  @Test
   void anOfportThatHasPassedOnIsNone() {
     String ofport = driver.field("port acme/vm", "ofport");
     change("delete tenant acme {cascade: true}");

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -132,6 +134,37 @@ class PuttingBackTest {
     }
     revert(own, "kept", group + "&if_stamp=" + stamp, "Idempotency-Key", "late").expect(412);
     revert(own, "kept", group, "Idempotency-Key", "late").expect(409);
+  }
+
+  /** Each thousand of these ports takes 1.2 MiB. */
+  @ParameterizedTest
+  @CsvSource({"8, 200", "15, 413"})
+  void aRevertOfLongLabelsIsSavedOrItsDryRunIsRefused(int thousands, int status, @TempDir Path own)
+      throws IOException {
+    try (var lone = new Inputs(own, 1, Map.of("tenant_burst", 100_000L))) {
+      CheckedApi api = lone.api(0);
+      api.addTenant("wordy");
+      String fields =
+          "'subnet': 'web', 'description': '%1$s', 'labels': {'a': '%1$s', 'b': '%1$s', 'c': '%1$s', 'd': '%1$s'}"
+              .formatted("x".repeat(250));
+      long group = 0;
+      for (int part = 0; part < thousands; part++) {
+        String[] ops =
+            IntStream.range(1000 * part, 1000 * (part + 1))
+                .mapToObj(i -> put("port", "wordy/p" + i, fields))
+                .toArray(String[]::new);
+        group = api.change("", ops).ok().get("group").asLong();
+      }
+      api.send("DELETE", "/v1/tenants/wordy?cascade=true", "").ok();
+
+      assertThat(revert(api, "wordy", group + "&dry_run").status()).isEqualTo(status);
+      assertThat(revert(api, "wordy", group).status()).isEqualTo(status);
+
+      lone.restart(0);
+      api.get("/v1/tenants/wordy/ports/p7999").expect(status == 200 ? 200 : 404);
+      api.get("/v1/groups?from=" + (group + 1)).ok();
+      api.get("/v1/audit?tenant=wordy&kind=port&name=p7").ok();
+    }
   }
 
   @Test

@@ -56,6 +56,8 @@ public final class RevertPlan {
   private static final Set<Code> OF_ONE_RESOURCE =
       Set.of(Code.INVALID, Code.FORBIDDEN, Code.NOT_FOUND, Code.CONFLICT, Code.IN_USE);
 
+  private static final Set<Kind> UNDER_PORTS = Set.of(Kind.NETWORK, Kind.ROUTER, Kind.SUBNET);
+
   private static final List<Field<?>> TENANTS_RESTRAINTS =
       List.of(TenantSchema.QUOTA, TenantSchema.SHARE);
 
@@ -76,6 +78,9 @@ public final class RevertPlan {
 
   private int count;
 
+  /** Whether the caller is a tenant, or a locked port has had to stay. */
+  private boolean isHeldBack;
+
   /**
    * Works it out, or throws a {@link Refusal}.
    *
@@ -93,6 +98,7 @@ public final class RevertPlan {
           Code.CONFLICT,
           tenant + " was deleted since, and another has its name now; delete that one first");
     }
+    isHeldBack = !access.isOperator();
     ports = new PortReturns(way, access.isOperator(), keepsPlacement, this::note);
     then.resourcesOf(old.key()).forEach(this::putBack);
     if (present == null) {
@@ -103,10 +109,12 @@ public final class RevertPlan {
               .filter(each -> then.find(now.nameOf(each)) == null)
               .toList();
       newer.forEach(each -> add(delete(now.nameOf(each))));
-      newer.stream()
-          .filter(each -> now.notes(each).getOr(PortSchema.LOCKED, false))
-          .forEach(
-              each -> leave(now.nameOf(each), "an operator has locked it, so it is not deleted"));
+      for (Resource each : newer) {
+        if (now.notes(each).getOr(PortSchema.LOCKED, false)) {
+          isHeldBack = true;
+          leave(now.nameOf(each), "an operator has locked it, so it is not deleted");
+        }
+      }
     }
     if (count > Limits.OPERATIONS_PER_CHANGE) {
       throw tooLarge(
@@ -168,14 +176,19 @@ public final class RevertPlan {
     }
   }
 
-  /** What has gone wrong outside the tenant can be mended there, and the revert be sent again. */
+  /**
+   * What has gone wrong outside the tenant can be mended there, and the revert be sent again. That
+   * is better than a tenant without its subnets, for an operator whom no lock holds back.
+   */
   private boolean mayLeave(ResourceName name, Problem problem) {
     if (!name.kind().inTenant() || !OF_ONE_RESOURCE.contains(problem.code())) {
       return false;
     }
+    boolean carriesPorts = UNDER_PORTS.contains(name.kind()) && now.find(name) == null;
     return problem.code() == Code.FORBIDDEN
         || !(NetworkSchema.EXTERNAL_NETWORK.name().equals(problem.field())
-            || hasPassedToAnother(name));
+            || hasPassedToAnother(name)
+            || (carriesPorts && !isHeldBack));
   }
 
   private boolean hasPassedToAnother(ResourceName name) {

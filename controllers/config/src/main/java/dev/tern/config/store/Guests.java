@@ -187,8 +187,8 @@ public final class Guests implements Past.Reader {
   static Refusal unseen(ResourceName name) {
     return new Refusal(
         Code.GONE,
-        "this input controller has been away since, and cannot tell what became of "
+        "this input controller has missed some groups, so it cannot tell what became of "
             + name
-            + "; ask another, or export it with 'tern get --at'");
+            + "; ask another, or export the tenant with 'tern get --at'");
   }
 }

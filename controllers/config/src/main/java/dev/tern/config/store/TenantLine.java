@@ -64,9 +64,9 @@ final class TenantLine {
     return new Seen(List.copyOf(events), sure);
   }
 
-  /** Whether a revert has made this tenant. */
-  boolean isHeir(int key) {
-    return forerunnerOf(key) != null;
+  /** The tenants that reverts have made. */
+  Stream<Integer> heirs() {
+    return creations.keySet().stream().filter(key -> forerunnerOf(key) != null);
   }
 
   private @Nullable Integer forerunnerOf(int key) {
@@ -87,11 +87,11 @@ final class TenantLine {
     return creations.get(key);
   }
 
-  /** The latest deletion of this tenant or of an heir, or null if a leap may hide that. */
-  @Nullable Former lastDeletion(int key) {
+  /** The latest deletion of one of these, or null if a leap may hide that. */
+  @Nullable Former lastDeletion(Set<Integer> tenants) {
     return events.stream()
         .limit(sure)
-        .filter(each -> each.resource() != null && (each.key() == key || isHeir(each.key())))
+        .filter(each -> each.resource() != null && tenants.contains(each.key()))
         .findFirst()
         .orElse(null);
   }

@@ -1,12 +1,17 @@
 package dev.tern.config.store;
 
+import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +120,7 @@ public final class WayBack {
 
   /** How the tenant was last, if none has its name now. Reverts may have put it back meanwhile. */
   public Former lastOfTenant() {
-    Former deletion = line.lastDeletion(tenant);
+    Former deletion = line.lastDeletion(kin());
     if (deletion == null) {
       throw Guests.unseen(name);
     }
@@ -124,7 +129,19 @@ public final class WayBack {
 
   /** Whether the tenant that has the name now is the earlier one, or of one origin by reverts. */
   public boolean isContinuedBy(Resource present) {
-    int origin = line.originOf(present.key());
+    return sharesOrigin(line.originOf(present.key()));
+  }
+
+  /** The keys of the earlier tenant, and of those that reverts have made since of one origin. */
+  private Set<Integer> kin() {
+    Set<Integer> kin = new HashSet<>(Set.of(tenant));
+    line.heirs()
+        .collect(Collectors.groupingBy(line::originOf))
+        .forEach((origin, heirs) -> kin.addAll(sharesOrigin(origin) ? heirs : List.of()));
+    return kin;
+  }
+
+  private boolean sharesOrigin(int origin) {
     if (origin == tenant) {
       return true;
     }
@@ -134,9 +151,7 @@ public final class WayBack {
       var before = new TenantLine(name.name(), then, past);
       BooleanSupplier traced = () -> before.creationOf(before.originOf(tenant)) != null;
       BooleanSupplier met = () -> before.originOf(origin) == before.originOf(tenant);
-      past.read(
-          then.position(),
-          0,
+      readOn(
           new OneOwner(
               Resource.SYSTEM_TENANT,
               before::undo,
@@ -153,13 +168,24 @@ public final class WayBack {
     return false;
   }
 
+  /** Reads from the earlier state back, for as far as this member can. */
+  private void readOn(Past.Reader reader) {
+    try {
+      past.read(then.position(), 0, reader);
+    } catch (Refusal refusal) {
+      if (refusal.problem().code() != Code.GONE) {
+        throw refusal;
+      }
+    }
+  }
+
   /**
    * Reads the past again, for the guests of the earlier state that their ports no longer have.
    *
    * @param everyOwner whether to notice that another tenant has had one, which takes longer
    */
   public Guests guests(boolean everyOwner) {
-    var guests = new Guests(now, past, key -> key == tenant || line.isHeir(key), everyOwner);
+    var guests = new Guests(now, past, kin()::contains, everyOwner);
     for (Resource old : then.all(tenant, Kind.PORT).toList()) {
       guests.seek(then.nameOf(old), ((Port) old).ifaceId());
       if (lastOf(old) instanceof Port last) {

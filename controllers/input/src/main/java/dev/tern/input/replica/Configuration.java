@@ -51,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  * thread, which every change waits for: move anything slow to another.
  */
 public final class Configuration {
+  /** Of a command before it is deflated. Only a revert, which cannot be split, comes near it. */
+  public static final int MOST_PLAIN_BYTES = 16 << 20;
+
   private static final long FOLLOWERS_PAUSE_MILLIS = 10;
 
   private final PacedBarrier followers;
@@ -320,8 +323,17 @@ public final class Configuration {
     return save;
   }
 
+  /**
+   * @param sent as {@link Deflated} has left it
+   * @param spare the bytes that may yet be added
+   */
+  public static boolean fitsTheLog(byte[] sent, int spare) {
+    return sent.length + spare <= ReplicatedLog.MAX_COMMAND_BYTES
+        && Deflated.plainLength(sent) + spare <= MOST_PLAIN_BYTES;
+  }
+
   private CompletableFuture<Result> propose(byte[] encoded, boolean urgent) {
-    if (Deflated.plainLength(encoded) > ReplicatedLog.MAX_COMMAND_BYTES) {
+    if (!fitsTheLog(encoded, 0)) {
       throw new ApiException(413, "the change is too large to save; split it");
     }
     var result = new CompletableFuture<Result>();

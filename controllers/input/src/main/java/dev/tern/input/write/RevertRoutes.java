@@ -17,10 +17,12 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
 import dev.tern.config.store.WayBack;
+import dev.tern.consensus.Deflated;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.Responses;
 import dev.tern.input.http.Routes;
+import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.PastStates;
 import dev.tern.input.trail.Moment;
 import dev.tern.input.waits.WaitCondition;
@@ -49,8 +51,8 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
   /** What an operation or a shortfall takes in memory, beyond its bytes in the log. */
   private static final int OBJECT_BYTES = 256;
 
-  /** For what is wrapped around a command on its way to the log. */
-  private static final int SPARE_BYTES = 1024;
+  /** For what is wrapped around a command on its way to the log, and deflated with it. */
+  private static final int SPARE_BYTES = 1 << 16;
 
   public void addTo(Routes routes) {
     routes.forTenants(
@@ -145,13 +147,15 @@ public record RevertRoutes(ChangeRoutes changes, PastStates past) {
 
     /** Until it is saved, it counts against its caller's room as the body of a change does. */
     private void weigh(Planned planned) {
-      int bytes = command(planned.ops, planned.reverting).encode().length + SPARE_BYTES;
-      if (bytes > ReplicatedLog.MAX_COMMAND_BYTES) {
+      byte[] bytes = command(planned.ops, planned.reverting).encode();
+      if (!Configuration.fitsTheLog(Deflated.ifWorthIt(bytes), SPARE_BYTES)) {
         throw RevertPlan.tooLarge(
-            "what differs takes over %d MiB".formatted(ReplicatedLog.MAX_COMMAND_BYTES >> 20));
+            "what differs takes over %d MiB, or over %d when compressed"
+                .formatted(
+                    Configuration.MOST_PLAIN_BYTES >> 20, ReplicatedLog.MAX_COMMAND_BYTES >> 20));
       }
       int objects = planned.ops.size() + planned.notRestored.size();
-      call.request().lease().hold(bytes + (long) OBJECT_BYTES * objects);
+      call.request().lease().hold(bytes.length + (long) OBJECT_BYTES * objects);
     }
 
     private Reverting reverting(int earlierKey, long stamp) {

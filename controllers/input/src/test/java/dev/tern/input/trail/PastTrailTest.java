@@ -20,11 +20,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Group N gives one tenant the description N, at N seconds unless a test says otherwise. */
 class PastTrailTest {
@@ -151,6 +154,31 @@ class PastTrailTest {
     assertThat(read(new Moment.AtTime(1500))).isEqualTo(1);
     assertLacks(new Moment.AtTime(5000), "may mean group 4 or one before group 3");
     assertThat(read(new Moment.AtTime(9500))).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aTimeStandsOnlyForAGroupThatPartsTheEarlierFromTheLater(long seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    List<Long> times = new ArrayList<>();
+    long wrongBy = 0;
+    for (int group = 1; group <= 100; group++) {
+      wrongBy = random.nextInt(10) > 0 ? wrongBy : random.nextInt(-5000, 5000);
+      times.add(10_000 + 1000L * group + wrongBy);
+      trail.add(apply(times.getLast(), ""), times.getLast());
+      if (random.nextInt(5) == 0) {
+        trail.sync();
+      }
+    }
+    for (long millis = 0; millis < 120_000; millis += 700) {
+      long asked = millis;
+      int earlier = (int) times.stream().filter(time -> time <= asked).count();
+      if (times.stream().limit(earlier).allMatch(time -> time <= asked)) {
+        assertThat(read(new Moment.AtTime(asked))).isEqualTo(earlier);
+      } else {
+        assertLacks(new Moment.AtTime(asked), "clock went back");
+      }
+    }
   }
 
   @Test
