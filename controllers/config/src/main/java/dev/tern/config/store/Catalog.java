@@ -193,6 +193,7 @@ public final class Catalog implements Resources {
   }
 
   public View view(Access access, Resource resource) {
+    Former.checkKept(resource, this);
     return new Views(this).of(resource, access);
   }
 

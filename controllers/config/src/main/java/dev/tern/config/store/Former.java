@@ -1,6 +1,9 @@
 package dev.tern.config.store;
 
 import dev.tern.config.field.Fields;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Problem.Code;
+import dev.tern.config.field.Refusal;
 import dev.tern.config.schema.Schema;
 import dev.tern.model.Kind;
 import dev.tern.model.LoadBalancer;
@@ -11,6 +14,7 @@ import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.StoredId;
 import dev.tern.model.StoredIds;
+import dev.tern.model.Tenant;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -51,6 +55,31 @@ public record Former(
     @Override
     public int id() {
       return id;
+    }
+  }
+
+  /** Stands for a tenant's own notes that were not kept. No change can write one so long. */
+  private static final Fields UNKEPT =
+      Fields.EMPTY.with(
+          Schema.of(Kind.TENANT).description, "?".repeat(Limits.DESCRIPTION_LENGTH + 1));
+
+  /** Whether a tenant has rewritten itself, which changes only its labels and its description. */
+  public boolean isSelfDescription() {
+    return kind == Kind.TENANT && writer == Writer.TENANT && resource != null;
+  }
+
+  /** The same self-description, in a few bytes once it is deflated. */
+  public Former withNotesUnkept() {
+    return new Former(kind, owner, key, resource, UNKEPT, writer, heirOf);
+  }
+
+  /** Refuses to show a tenant of an earlier state if its notes then were not kept. */
+  static void checkKept(@Nullable Resource resource, Catalog then) {
+    if (resource instanceof Tenant && then.notes(resource).equals(UNKEPT)) {
+      throw new Refusal(
+          Code.GONE,
+          "tenant %s then rewrote its own labels more often than this input controller could keep"
+              .formatted(resource.name()));
     }
   }
 

@@ -41,6 +41,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +98,10 @@ public final class PastTrail implements AutoCloseable {
   private boolean failing;
   private @Nullable AuditFile open;
   private long openBytes;
+
+  /** A tenant's descriptions of itself count apart, under its key with the bits turned. */
   private final Int2LongMap openBytesByOwner = new Int2LongOpenHashMap();
+
   private @Nullable Run unwritten;
   private long written;
 
@@ -311,7 +315,7 @@ public final class PastTrail implements AutoCloseable {
     long bytes;
     try (var channel = FileChannel.open(file.path(), CREATE, WRITE)) {
       channel.truncate(openBytes).position(openBytes);
-      var _ = PastBlock.write(channel, run.span, run.steps, past, Long.MAX_VALUE);
+      var _ = PastBlock.write(channel, run.span, withinShares(run.steps), past, Long.MAX_VALUE);
       bytes = channel.position() - openBytes;
     }
     openBytes += bytes;
@@ -345,6 +349,29 @@ public final class PastTrail implements AutoCloseable {
       }
     }
     return past;
+  }
+
+  /**
+   * Every search needs every tenant's own formers, so they cannot go apart, and lose their notes.
+   */
+  private List<Step> withinShares(List<Step> steps) {
+    long share = room.fileBytes() / TENANTS_SHARE;
+    ArrayBuf one = ArrayBuf.empty(1 << 8);
+    UnaryOperator<Former> cut =
+        former -> {
+          if (!former.isSelfDescription()) {
+            return former;
+          }
+          former.write(one.clear());
+          if (openBytesByOwner.mergeLong(~former.key(), one.writerIndex(), Long::sum) <= share) {
+            return former;
+          }
+          dropped.tell(former.key(), "it rewrites its own labels too often");
+          return former.withNotesUnkept();
+        };
+    return steps.stream()
+        .map(step -> new Step(step.millis(), step.formers().stream().map(cut).toList()))
+        .toList();
   }
 
   private static Map<Integer, List<Step>> partsOf(IntSet owners, List<Step> steps) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.config.Driver;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.config.store.Catalog;
@@ -18,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -145,6 +148,33 @@ class SharedPastTest {
     assertThat(markAt("bolt", quiet)).isEqualTo(quiet);
     assertThat(markAt("acme", late)).isEqualTo(late);
     assertThatThrownBy(() -> markAt("acme", first)).hasMessageContaining("this tenant has changed");
+  }
+
+  @Test
+  void andOneThatKeepsRelabellingItself() throws IOException {
+    var token = Caller.Token.of("secret");
+    driver.apply(new Command.IssueToken("acme", token));
+    open(Map.of("past_bytes", 256L << 10));
+    long first = mark("acme");
+    long quiet = mark("bolt");
+    mark("bolt");
+    for (int turn = 0; turn < 1000; turn++) {
+      String labels =
+          IntStream.range(0, 24)
+              .mapToObj(n -> "k%d: '%s'".formatted(n, UUID.randomUUID()))
+              .collect(Collectors.joining(", "));
+      Driver.accepted(driver.send(token, null, "patch tenant acme {labels: {" + labels + "}}"));
+      trail.add(driver.lastGroup, 0);
+    }
+
+    assertThat(markAt("bolt", quiet)).isEqualTo(quiet);
+    assertThat(markAt("bolt", quiet + 500)).isEqualTo(quiet + 1);
+    assertThat(markAt("acme", first)).isEqualTo(first);
+    assertThatThrownBy(() -> markAt("acme", quiet + 500)).hasMessageContaining("its own labels");
+    Catalog all = new WayBack(search(), driver.catalog(), quiet + 500, "", null).then();
+    assertThat(all.view(Access.OPERATOR, all.find(ResourceName.ofTenant("bolt")))).isNotNull();
+    assertThatThrownBy(() -> all.view(Access.OPERATOR, all.find(ResourceName.ofTenant("acme"))))
+        .hasMessageContaining("its own labels");
   }
 
   @Test
