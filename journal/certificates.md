@@ -38,5 +38,16 @@ a rolling restart already costs no outage.
 Links outlast their certificates, so a cluster whose certificates have expired goes on installing. But a controller that was restarted with a new one could link to no other, and restarting nine in turn stopped installs for 45 s.
 Restarting all at once would cost a cold start. So a controller now takes up a renewed certificate of its own name by itself, for new connections, and keeps those that are open.
 
-It does so only within 90 days of the old one's end. Otherwise a file that was signed for another machine of that name, or for a step of replacing the authority, would take effect before the operator meant it to.
+With another key or signer, it does so only within 90 days of the old one's end. Otherwise a file that was signed for another machine of that name, or for a step of replacing the authority, would take effect before the operator meant it to.
 Each `/status` says when its certificate ends, since a probe's connection may be older than the renewal.
+
+## A restart after the expiry
+
+A controller that restarts once the others' certificates have expired links to none of them until they are renewed.
+
+| Option | Verdict |
+| --- | --- |
+| Accept an expired certificate of a peer | Then no certificate ever ends, and a stolen key works for good |
+| Accept only the one that the peer had before the restart | The restarted node's own has expired too, and switches would still refuse it. It needs state at nodes that may have no folder |
+| Let controllers renew themselves | They would need the authority's key |
+| **Take up a renewal at any time, and have the status say not to restart** | Built. It narrows the case to certificates that were not renewed in 90 days of warnings |

@@ -105,7 +105,7 @@ public abstract class ControllerCommand implements Callable<Integer> {
     if (tls != null) {
       OwnCertificate.requireUsable(tls, name);
       CertificateExpiries.watch(name, tls.certificateExpires());
-      CertificateExpiries.watch("the authority", tls.authorityExpires());
+      CertificateExpiries.watch(CertificateExpiries.AUTHORITY, tls.authorityExpires());
     } else if (!cluster.plaintext()) {
       for (Member member : cluster.members()) {
         if (!Hosts.isLoopback(member.host())) {

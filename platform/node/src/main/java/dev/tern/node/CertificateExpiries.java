@@ -12,6 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /** When the certificates that this process relies on end: for its log and for one metric. */
 public final class CertificateExpiries {
+  public static final String AUTHORITY = "the authority";
+
   private static final Duration NOTICE = Duration.ofDays(90);
   private static final Logger LOG = LoggerFactory.getLogger(CertificateExpiries.class);
   private static final Map<String, Instant> BY_HOLDER = new ConcurrentHashMap<>();

@@ -7,6 +7,7 @@ import dev.tern.client.TernClient;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Node;
+import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Pause;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +107,47 @@ class CertificateLifeTest {
     }
     assertThat(Waiting.until(LIMIT, () -> !cluster.cli("status").out().contains("expires on")))
         .isTrue();
+  }
+
+  @Test
+  void soTheyDoTheAuthoritysAndLongBeforeTheEnd() throws Exception {
+    List<Node> input = cluster.select("input-0");
+    shorten("input-0", 1000);
+    run("openssl x509 -in ca.pem -key ca.key -days 5 -out short && mv short ca.pem");
+    cluster.chaos().restart(cluster.local().nodes(Role.INPUT));
+    awaitStatus("the certificate of the authority expires on");
+
+    certs("--renew");
+    assertThat(Waiting.until(LIMIT, () -> daysLeft(input) > 3600)).isTrue();
+    assertThat(Waiting.until(LIMIT, () -> !cluster.cli("status").out().contains("expires on")))
+        .isTrue();
+  }
+
+  @Test
+  void aWrongRenewalIsNamedAndNotTakenUp() throws Exception {
+    List<Node> logical = cluster.select("logical-0");
+    shorten("logical-0", 5);
+    cluster.chaos().restart(logical);
+    run(
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=other -keyout other.key -out other.pem"
+            + " && openssl x509 -req -copy_extensions copy -in request -CA other.pem -CAkey other.key"
+            + " -days 5000 -out wrong && mv logical-0.pem right && mv wrong logical-0.pem");
+    Path log = Path.of(logical.getFirst().output());
+    BooleanSupplier named =
+        () -> {
+          assertThat(daysLeft(logical)).isEqualTo(4);
+          return Assertions.contentOf(log.toFile()).contains("is not signed by the authority");
+        };
+    assertThat(Waiting.until(LIMIT, named)).isTrue();
+
+    run("mv right logical-0.pem");
+    certs("--renew");
+    assertThat(Waiting.until(LIMIT, () -> daysLeft(logical) > 3600)).isTrue();
+  }
+
+  private void run(String script) throws Exception {
+    var shell = new ProcessBuilder("sh", "-c", script).directory(tls.toFile());
+    assertThat(shell.start().waitFor()).as(script).isZero();
   }
 
   /** Open vSwitch by itself takes up no certificate that arrives after its key. */

@@ -49,14 +49,12 @@ public final class NodeProbes implements AutoCloseable {
   private final ClusterFile cluster;
   private final Supplier<Stream<Resource>> switches;
   private final @Nullable Tls tls;
-  private final Instant authorityExpires;
   private final CompletableFuture<HttpClient> http = new CompletableFuture<>();
   private final Map<String, CompletableFuture<Optional<JsonNode>>> latest = new HashMap<>();
 
   public NodeProbes(ClusterFile cluster, @Nullable Tls tls, Supplier<Stream<Resource>> switches) {
     this.switches = switches;
     this.cluster = cluster;
-    this.authorityExpires = tls == null ? Instant.MAX : tls.authorityExpires();
     this.tls = tls;
   }
 
@@ -119,19 +117,25 @@ public final class NodeProbes implements AutoCloseable {
             .optional(AdminRoutes.CERTIFICATE_ENDS)
             .map(end -> Instant.parse(end.asString()))
             .or(() -> response.sslSession().map(session -> Identity.of(session).expires()))
-            .flatMap(end -> CertificateExpiries.warning(member.name(), end)));
+            .flatMap(end -> warnOfNode(member.name(), end)));
   }
 
   /** The same for this node, which is not probed. */
   public JsonNode withOwnWarning(String name, JsonNode status) {
-    return withWarning(status, CertificateExpiries.warning(name));
+    return withWarning(status, CertificateExpiries.end(name).flatMap(end -> warnOfNode(name, end)));
+  }
+
+  /** Open links outlast a certificate, and no new one is made with it. */
+  private static Optional<String> warnOfNode(String name, Instant end) {
+    String care = end.isBefore(Instant.now()) ? ", and restart no controller until then" : "";
+    return CertificateExpiries.warning(name, end).map(warning -> warning + care);
   }
 
   /** A node that has nothing else to say is shown with the certificates that end soon. */
   private JsonNode withWarning(JsonNode status, Optional<String> own) {
     if (status instanceof ObjectNode fields && !status.hasNonNull("detail")) {
       Stream.of(
-              own.or(() -> CertificateExpiries.warning("the authority", authorityExpires)),
+              own.or(() -> CertificateExpiries.warning(CertificateExpiries.AUTHORITY)),
               status.optional(AdminRoutes.EXPIRING_SWITCH).flatMap(this::warnOfSwitch))
           .flatMap(Optional::stream)
           .reduce((one, other) -> one + "; " + other)
