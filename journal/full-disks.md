@@ -41,7 +41,7 @@ Revocations end when a tenant has nothing left, and repeats never do. So only re
 
 ## Limits
 
-- Space that is freed can go to whoever is filling the disk, and on ext4 to the share that is kept for root. File systems that compress or copy on write may hold nothing for the reserve. The member then waits.
+- Space that is freed can go to whoever is filling the disk, and on ext4 [to the share that is kept for root](bugs/reserve-goes-to-root-on-ext4.md). File systems that compress or copy on write may hold nothing for the reserve. The member then waits.
 - The copy of a leader's snapshot does not draw on the reserve as it is written. So a full member that needs one waits for room, or [tries again](bugs/full-disk-stops-a-copying-member.md).
 - A file system that reports a lack of room only at the sync, as NFS does, still stops the controller.
 - A folder's first start with this release needs room, since it has no reserve yet.

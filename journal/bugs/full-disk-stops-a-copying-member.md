@@ -8,6 +8,7 @@ Status: fixed
 The test had passed only because its member usually had no room at all, and so never began.
 
 **Fix.** After such a copy, `SnapshotFetch` writes a probe, which draws on the reserve or waits for room. If that succeeds the copy only counts as failed, and the leader offers it again. A broken disk still stops the member.
-A member with a little room thus copies the beginning again and again until there is enough. A file or link that cannot even be made, as with no inodes left, still stops it.
+The next copy waits, for up to a minute, until there is more room than the last one took. Each file and link is first made through the reserve, which has inodes, and one that still cannot be made fails only the copy.
+The copy does not draw on the reserve's bytes. That is sized for the log, which a whole snapshot would starve.
 
-**Test.** `FailedSyncTest.aCopyThatOnlyFoundNoRoomMayBeTriedAgain`. A case of `FullDiskTest` that left 128 KB free passed without the fix, for a reason that was not found, and was dropped.
+**Test.** `FailedSyncTest.aCopyThatOnlyFoundNoRoomMayBeTriedAgain`, `butNotBeforeThereIsMoreRoom` and `aCopyFindsInodesInTheReserve`. A case of `FullDiskTest` that left 128 KB free passed without the fix, for a reason that was not found, and was dropped.

@@ -98,3 +98,15 @@ tests:
       - eval_time: 10m
         expr: count(ALERTS{alertstate="firing", alertname="TernLeaderUnstable"})
         exp_samples: [{labels: '{}', value: 1}]
+  # The disks are full. The members still serve reads, so they are ready.
+  - interval: 1m
+    input_series:
+      - {series: 'tern_input_ready{job="tern", instance="input-0"}', values: 1x10}
+      - {series: 'tern_input_disks_full{job="tern", instance="input-0"}', values: 0x4 1x5}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count(ALERTS{alertstate="firing", alertname="TernNotSaving"})
+        exp_samples: []
+      - eval_time: 8m
+        expr: count(ALERTS{alertstate="firing", alertname="TernNotSaving"})
+        exp_samples: [{labels: '{}', value: 1}]

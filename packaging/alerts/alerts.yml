@@ -4,7 +4,7 @@ groups:
   - name: tern
     rules:
       - alert: TernNotSaving
-        expr: absent(tern_input_ready{job="tern"} == 1)
+        expr: absent(tern_input_ready{job="tern"} == 1 unless tern_input_disks_full == 1)
         for: 30s
         labels: {severity: page}
         annotations: {summary: No input controller takes changes.}

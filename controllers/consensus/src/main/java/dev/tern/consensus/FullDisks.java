@@ -1,6 +1,7 @@
 package dev.tern.consensus;
 
 import dev.tern.consensus.gate.Voters;
+import io.prometheus.metrics.core.metrics.Gauge;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * their reserves are kept for the log's own entries, so that reads and installs go on.
  */
 final class FullDisks {
+  private static final Gauge REFUSING =
+      Gauge.builder()
+          .name("tern_input_disks_full")
+          .help("1 while this input controller saves only revocations, since no majority has room")
+          .register();
+
   private final Set<String> full = new TreeSet<>();
   private volatile @Nullable String refusal;
 
@@ -31,6 +38,7 @@ final class FullDisks {
                 || Voters.majority(members, name -> present.test(name) && !full.contains(name))
             ? null
             : "the disk of %s is full".formatted(String.join(" and of ", full));
+    REFUSING.set(refusal == null ? 0 : 1);
   }
 
   /** For any thread. */

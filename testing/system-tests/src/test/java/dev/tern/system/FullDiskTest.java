@@ -224,6 +224,7 @@ class FullDiskTest {
     inputs().forEach(FullDiskTest::fill);
     inputs().forEach(node -> awaitAdvice(node, "its disk is full"));
     assertRefused();
+    assertThat(cluster.metric(inputs(), "tern_input_disks_full")).isPositive();
 
     cluster.chaos().inflict(Fault.KILL, inputs());
     inputs().forEach(FullDiskTest::fill);

@@ -29,6 +29,7 @@ public final class DiskWatch implements AutoCloseable {
   private static final int WARNING_RESERVES = 4;
 
   private static final long MOST_WARNING_BYTES = 1 << 30;
+  private static final long MOST_WARNING_INODES = 10_000;
 
   /** An append is two syncs. */
   private static final long SLOW_APPEND_NANOS = MILLISECONDS.toNanos(250);
@@ -40,6 +41,10 @@ public final class DiskWatch implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("disk-watch").daemon().factory());
   private volatile long reserveBytes;
+
+  /** What the disk keeps for root, as last seen. It shows only while others have room too. */
+  private long rootsBytes;
+
   private volatile boolean full;
   private volatile @Nullable DiskTrouble trouble;
 
@@ -79,35 +84,55 @@ public final class DiskWatch implements AutoCloseable {
                 * (2
                     + Math.ceilDiv(
                         SEGMENTS * segmentBytes + 2 * snapshotBytes.getAsLong(), MEGABYTE)));
-    long missing = reserveBytes;
-    try {
-      missing -= Reserve.resize(folder.path(), reserveBytes);
-    } catch (IOException e) {
-      LOG.debug("cannot keep the reserve", e);
-    }
+    boolean refused = refillIsRefused();
     File disk = folder.path().toFile();
-    long free = Math.max(0, disk.getUsableSpace() - missing);
+    long usable = disk.getUsableSpace();
+    rootsBytes = usable > 0 ? disk.getFreeSpace() - usable : rootsBytes;
+    long free = Math.max(0, spareBytes());
+    Inodes inodes = Inodes.of(folder.path());
+    long freeInodes = inodes.free() - Blanks.missingInodes(folder.path());
     // Its own snapshots come and go, so it takes more to resume than to stop.
-    full = free < (full ? reserveBytes : reserveBytes / 2);
-    long warning =
-        Math.max(
-            WARNING_RESERVES * reserveBytes,
-            Math.min(disk.getTotalSpace() / 10, MOST_WARNING_BYTES));
-    report(judge(free, free < warning));
+    int halves = full ? 2 : 1;
+    String lack = null;
+    if (free < reserveBytes * halves / 2) {
+      long owedToRoot = Math.max(0, rootsBytes - disk.getFreeSpace());
+      lack =
+          "free %d MB".formatted(Math.ceilDiv(reserveBytes - spareBytes() + owedToRoot, MEGABYTE));
+    } else if (freeInodes < Blanks.INODES * halves / 2) {
+      lack = "it lacks inodes, so delete %d files".formatted(Blanks.INODES - freeInodes);
+    } else if (refused) {
+      lack = "it has space that this user does not get, so look at the quota";
+    }
+    full = lack != null;
+    report(
+        lack != null
+            ? new DiskTrouble("its disk is full; " + lack, true)
+            : judge(free, disk.getTotalSpace(), freeInodes, inodes.total()));
   }
 
-  private @Nullable DiskTrouble judge(long free, boolean low) {
+  /** A quota shows in no count of what is free. */
+  private boolean refillIsRefused() {
+    try {
+      Reserve.resize(folder.path(), reserveBytes);
+      Blanks.refill(folder.path(), segmentBytes);
+      return false;
+    } catch (IOException e) {
+      LOG.debug("cannot keep the reserve", e);
+      return Reserve.isLackOfRoom(e);
+    }
+  }
+
+  private @Nullable DiskTrouble judge(long free, long total, long freeInodes, long inodes) {
     long appendNanos = folder.appendTimes.latelyAtLeast();
-    if (full) {
-      return new DiskTrouble(
-          "its disk is full; free %d MB".formatted(Math.ceilDiv(reserveBytes - free, MEGABYTE)),
-          true);
-    } else if (appendNanos > SLOW_APPEND_NANOS) {
+    if (appendNanos > SLOW_APPEND_NANOS) {
       return new DiskTrouble(
           "its disk takes %d ms to save an entry".formatted(appendNanos / 1_000_000), true);
+    } else if (free
+        < Math.max(WARNING_RESERVES * reserveBytes, Math.min(total / 10, MOST_WARNING_BYTES))) {
+      return new DiskTrouble("its disk has only %d MB free".formatted(free / MEGABYTE), false);
     }
-    return low
-        ? new DiskTrouble("its disk has only %d MB free".formatted(free / MEGABYTE), false)
+    return freeInodes < Math.min(inodes / 10, MOST_WARNING_INODES)
+        ? new DiskTrouble("its disk has only %d inodes free".formatted(freeInodes), false)
         : null;
   }
 

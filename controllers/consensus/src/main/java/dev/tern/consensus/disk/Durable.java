@@ -1,5 +1,8 @@
 package dev.tern.consensus.disk;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.tern.node.Disk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,7 +21,7 @@ final class Durable {
   private Durable() {}
 
   static void replace(Path file, byte[] content) throws IOException {
-    replace(file, new ByteArrayInputStream(content));
+    replace(file, content.length, new ByteArrayInputStream(content));
   }
 
   /**
@@ -28,14 +31,23 @@ final class Durable {
    */
   static void rewrite(Path file) throws IOException {
     try (InputStream content = Files.newInputStream(file)) {
-      replace(file, content);
+      replace(file, Files.size(file), content);
     }
   }
 
-  private static void replace(Path file, InputStream content) throws IOException {
+  private static void replace(Path file, long bytes, InputStream content) throws IOException {
+    Blanks.Content copy =
+        target -> {
+          try (OutputStream out = create(target)) {
+            IOUtils.copy(content, out, Math.clamp(bytes, 1, PIECE_BYTES));
+          }
+        };
     Path draft = file.resolveSibling(file.getFileName() + ".new");
-    try (OutputStream out = create(draft)) {
-      IOUtils.copy(content, out, Math.clamp(content.available(), 1, PIECE_BYTES));
+    if (Reserve.isTight(file.resolveSibling(""), bytes) && Blanks.replace(file, bytes, copy)) {
+      return;
+    }
+    try {
+      copy.writeTo(draft);
     } catch (IOException e) {
       Files.deleteIfExists(draft);
       throw e;
@@ -51,9 +63,12 @@ final class Durable {
     }
   }
 
-  /** An unbuffered stream whose content is on disk once it is closed. */
+  /**
+   * An unbuffered stream whose content is on disk once it is closed. It keeps the blocks of a file
+   * that is there.
+   */
   static OutputStream create(Path file) throws IOException {
-    Reserve.using(file, () -> Files.write(file, new byte[0]));
+    Reserve.using(file, () -> Files.write(file, new byte[0], CREATE, WRITE));
     // Unlike a channel, this is not closed by an interrupt.
     var target = new RandomAccessFile(file.toFile(), "rw");
     return new OutputStream() {
@@ -85,6 +100,9 @@ final class Durable {
       @Override
       public void close() throws IOException {
         try (target) {
+          if (target.length() > written) {
+            target.setLength(written);
+          }
           target.getFD().sync();
         }
       }

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * A file that holds disk space for its data folder, so that whoever fills the disk does not stop
- * the log. A write that finds no room takes a piece of it. When none is left the write waits, as on
- * a disk that hangs. See journal/full-disks.md.
+ * the log. A write that finds no room takes a piece of it, and an inode of the {@link Blanks}. When
+ * none is left the write waits, as on a disk that hangs. See journal/full-disks.md.
  */
 final class Reserve {
   static final String FILE = "reserve";
@@ -26,7 +26,11 @@ final class Reserve {
   /** As for {@code snapshot/snapshot_N/state}. */
   private static final int DEEPEST = 3;
 
-  private static final int O_WRONLY = 1;
+  /** Where a file system cannot allocate, the C library reads the file and writes it. */
+  private static final int O_RDWR = 2;
+
+  private static final int ENOSPC = 28;
+  private static final int EDQUOT = 122;
 
   /** What may be done again if it has failed. A sync may not, since its second try would lie. */
   interface Repeatable<T> {
@@ -52,7 +56,13 @@ final class Reserve {
     Files.deleteIfExists(using(probe, () -> Files.write(probe, new byte[PIECE_BYTES / 8])));
   }
 
-  private static Optional<Path> above(Path path) {
+  /** Whether a write of so many bytes might find no room. */
+  static boolean isTight(Path folder, long bytes) {
+    return folder.toFile().getUsableSpace() < bytes + PIECE_BYTES;
+  }
+
+  /** The reserve of the data folder that the path is in. */
+  static Optional<Path> above(Path path) {
     return Stream.iterate(path.toAbsolutePath().getParent(), Objects::nonNull, Path::getParent)
         .limit(DEEPEST)
         .map(folder -> folder.resolve(FILE))
@@ -61,16 +71,21 @@ final class Reserve {
   }
 
   private static boolean isFull(Path reserve, IOException failure) {
-    return String.valueOf(failure.getMessage()).matches(".*(No space left|quota exceeded).*")
-        || reserve.toFile().getUsableSpace() < PIECE_BYTES;
+    return isLackOfRoom(failure) || isTight(reserve, 0);
+  }
+
+  static boolean isLackOfRoom(IOException failure) {
+    return String.valueOf(failure.getMessage()).matches(".*(No space left|quota exceeded).*");
   }
 
   private static void release(Path reserve) throws IOException {
     try (var file = FileChannel.open(reserve, StandardOpenOption.WRITE)) {
       long bytes = file.size();
+      // The error does not tell whether blocks or inodes are lacking.
+      boolean inode = Blanks.releaseInode(reserve.resolveSibling(""));
       if (bytes > 0) {
         file.truncate(Math.max(0, bytes - PIECE_BYTES));
-      } else {
+      } else if (!inode) {
         Thread.sleep(WAIT_MILLIS);
       }
     } catch (InterruptedException e) {
@@ -79,8 +94,8 @@ final class Reserve {
     }
   }
 
-  /** Brings a folder's reserve as near to this size as the disk allows, and gives its size. */
-  static long resize(Path folder, long wanted) throws IOException {
+  /** Brings a folder's reserve as near to this size as the free space allows. */
+  static void resize(Path folder, long wanted) throws IOException {
     Path reserve = folder.resolve(FILE);
     try (var file =
         FileChannel.open(reserve, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -89,16 +104,18 @@ final class Reserve {
       if (more > 0) {
         allocate(reserve, bytes + more);
       }
-      return file.size();
     }
   }
 
-  /** Java cannot allocate without writing. If this fails, the file's size shows it. */
-  private static void allocate(Path file, long bytes) {
+  /** Java cannot allocate without writing. It throws only for a lack of room. */
+  static void allocate(Path file, long bytes) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = Libc.call("open", arena.allocateFrom(file.toString()), O_WRONLY);
-      Libc.call("posix_fallocate", descriptor, 0L, bytes);
+      int descriptor = Libc.call("open", arena.allocateFrom(file.toString()), O_RDWR);
+      int error = Libc.call("posix_fallocate", descriptor, 0L, bytes);
       Libc.call("close", descriptor);
+      if (error == ENOSPC || error == EDQUOT) {
+        throw new IOException(error == ENOSPC ? "No space left on device" : "Disk quota exceeded");
+      }
     }
   }
 }

@@ -47,6 +47,10 @@ final class Segment implements Closeable {
 
   final Path path;
   final long firstIndex;
+
+  /** An append up to here needs no new block. */
+  long allocated;
+
   private final FileChannel writer;
   private final RandomAccessFile reader;
 
@@ -58,6 +62,7 @@ final class Segment implements Closeable {
     this.firstIndex = firstIndex;
     this.writer = FileChannel.open(path, StandardOpenOption.WRITE);
     this.reader = new RandomAccessFile(path.toFile(), "r");
+    allocated = reader.length();
   }
 
   /** Turns a file that is empty or full of zeros into a segment. */
@@ -168,6 +173,7 @@ final class Segment implements Closeable {
     synchronized (this) {
       offsets.size((int) (index - firstIndex) + 1);
     }
+    allocated = bytes();
     writer.truncate(bytes());
     writer.force(true);
   }

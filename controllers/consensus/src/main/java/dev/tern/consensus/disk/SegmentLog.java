@@ -7,7 +7,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentLog implements Closeable {
   private static final int CACHED_ENTRIES = 256;
   private static final int CACHED_ENTRY_BYTES = 32 << 10;
+
+  /** At most, with an entry's lists of members. */
+  private static final int RECORD_OVERHEAD_BYTES = 1024;
 
   private final Path folder;
   private final int segmentBytes;
@@ -93,7 +96,7 @@ final class SegmentLog implements Closeable {
   }
 
   void append(List<LogEntry> entries) throws IOException {
-    segmentFor(entries.getFirst().getId().getIndex()).append(entries);
+    segmentFor(entries).append(entries);
     for (LogEntry entry : entries) {
       if (entry.getData() == null || entry.getData().remaining() <= CACHED_ENTRY_BYTES) {
         recent.set(Math.floorMod(entry.getId().getIndex(), CACHED_ENTRIES), entry);
@@ -104,13 +107,14 @@ final class SegmentLog implements Closeable {
     end = new LogEnd(last.getId().getTerm(), last.getId().getIndex());
   }
 
-  private Segment segmentFor(long index) throws IOException {
+  private Segment segmentFor(List<LogEntry> entries) throws IOException {
+    long index = entries.getFirst().getId().getIndex();
     if (!segments.isEmpty()) {
       Segment last = segments.lastEntry().getValue();
       if (last.nextIndex() != index) {
         throw new IllegalStateException("entry " + index + " does not follow " + end);
       }
-      if (last.bytes() < segmentBytes) {
+      if (last.bytes() < segmentBytes && !wouldWaitToGrow(last, entries)) {
         return last;
       }
     }
@@ -119,6 +123,18 @@ final class SegmentLog implements Closeable {
     segments.put(index, next);
     spare = CompletableFuture.supplyAsync(this::fillSpare, background);
     return next;
+  }
+
+  /** On a full disk, the spare's blocks may be all that there is. */
+  private boolean wouldWaitToGrow(Segment last, List<LogEntry> entries) {
+    long bytes = 0;
+    for (LogEntry entry : entries) {
+      bytes += RECORD_OVERHEAD_BYTES + (entry.getData() == null ? 0 : entry.getData().remaining());
+    }
+    return last.bytes() + bytes > last.allocated
+        && last.nextIndex() > last.firstIndex
+        && spare.state() == Future.State.SUCCESS
+        && Reserve.isTight(folder, bytes);
   }
 
   private Path fillSpare() {
@@ -183,6 +199,5 @@ final class SegmentLog implements Closeable {
     for (Segment segment : segments.values()) {
       segment.close();
     }
-    Files.deleteIfExists(folder.resolve("spare"));
   }
 }

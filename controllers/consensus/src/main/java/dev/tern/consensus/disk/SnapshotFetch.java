@@ -13,11 +13,13 @@ import com.alipay.sofa.jraft.storage.snapshot.remote.RemoteFileCopier;
 import com.alipay.sofa.jraft.storage.snapshot.remote.Session;
 import com.alipay.sofa.jraft.util.ByteBufferCollector;
 import dev.tern.node.Fatal;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,6 +28,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,9 +45,32 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotFetch extends SnapshotCopier {
   private static final int FILES_AT_ONCE = 4;
+  private static final int ROOM_POLL_MILLIS = 100;
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
 
+  /** How far the last copy came that found no room. Another would only come as far. */
+  static final class Shortfall {
+    /** The leader's snapshot may shrink. */
+    private static final long HEEDED_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private long bytes;
+    private long sinceNanos;
+
+    synchronized void note(Path copy) {
+      bytes = FileUtils.sizeOfDirectory(copy.toFile());
+      sinceNanos = System.nanoTime();
+    }
+
+    /** The reserve's next piece and the rounding of blocks are no new room. */
+    synchronized boolean lasts(Path copy) {
+      return bytes > 0
+          && System.nanoTime() - sinceNanos < HEEDED_NANOS
+          && Reserve.isTight(copy, bytes);
+    }
+  }
+
   private final SnapshotStorage storage;
+  private final Shortfall shortfall;
   private final RemoteFileCopier leader = new RemoteFileCopier();
   private final LocalSnapshotMetaTable files;
   private final Queue<Session> underWay = new ConcurrentLinkedQueue<>();
@@ -52,15 +79,17 @@ final class SnapshotFetch extends SnapshotCopier {
   private volatile boolean cancelled;
   private @Nullable SnapshotReader fetched;
 
-  private SnapshotFetch(SnapshotStorage storage, SnapshotCopierOptions options) {
+  private SnapshotFetch(
+      SnapshotStorage storage, SnapshotCopierOptions options, Shortfall shortfall) {
+    this.shortfall = shortfall;
     this.storage = storage;
     files = new LocalSnapshotMetaTable(options.getRaftOptions());
   }
 
   /** Returns null if the address makes no sense. */
   static @Nullable SnapshotFetch begin(
-      SnapshotStorage storage, String uri, SnapshotCopierOptions options) {
-    var fetch = new SnapshotFetch(storage, options);
+      SnapshotStorage storage, String uri, SnapshotCopierOptions options, Shortfall shortfall) {
+    var fetch = new SnapshotFetch(storage, options, shortfall);
     if (!fetch.leader.init(uri, null, options)) {
       return null;
     }
@@ -105,6 +134,9 @@ final class SnapshotFetch extends SnapshotCopier {
     if (writer == null) {
       throw new IOException("its folder cannot be made");
     }
+    while (!cancelled && shortfall.lasts(Path.of(writer.getPath()))) {
+      Thread.sleep(ROOM_POLL_MILLIS);
+    }
     List<Future<?>> secured = new ArrayList<>();
     try (SnapshotReader own = storage.open();
         ExecutorService securing = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -115,11 +147,10 @@ final class SnapshotFetch extends SnapshotCopier {
         if (own != null
             && wanted.hasChecksum()
             && SnapshotPart.holds(Path.of(own.getPath(), name), wanted)) {
-          Files.createLink(file, Path.of(own.getPath(), name));
+          Reserve.using(file, () -> Files.createLink(file, Path.of(own.getPath(), name)));
         } else if (isOk()) {
-          Session session = leader.startCopyToFile(name, file.toString(), null);
-          watch(session);
-          secured.add(securing.submit(() -> secure(session, file)));
+          copy(name, file)
+              .ifPresent(session -> secured.add(securing.submit(() -> secure(session, file))));
           awaitAllBut(FILES_AT_ONCE - 1);
         }
         writer.addFile(name, wanted);
@@ -132,6 +163,7 @@ final class SnapshotFetch extends SnapshotCopier {
       }
       check(Path.of(writer.getPath()));
     } else if (getRaftError() == RaftError.EIO) { // For that, JRaft would stop this member.
+      shortfall.note(Path.of(writer.getPath()));
       probe(Path.of(writer.getPath()));
       setError(RaftError.EAGAIN, "a file of the copy could not be written");
     }
@@ -139,6 +171,22 @@ final class SnapshotFetch extends SnapshotCopier {
     writer.setError(getCode(), "%s", getErrorMsg());
     writer.close();
     fetched = isOk() ? storage.open() : null;
+  }
+
+  /** JRaft makes the file anew, and cannot draw on the reserve for its inode. */
+  private Optional<Session> copy(String name, Path file) throws IOException {
+    Reserve.using(file, () -> Files.write(file, new byte[0]));
+    try {
+      Session session = leader.startCopyToFile(name, file.toString(), null);
+      if (session != null) {
+        watch(session);
+        return Optional.of(session);
+      }
+    } catch (FileNotFoundException e) {
+      LOG.warn("cannot make a file for the leader's snapshot: {}", e.toString());
+    }
+    setError(RaftError.EIO, "a file of the copy could not be made");
+    return Optional.empty();
   }
 
   private static Path secure(Session copying, Path file) throws IOException, InterruptedException {

@@ -37,6 +37,7 @@ final class SnapshotFolders extends LocalSnapshotStorage {
 
   private final DataFolder folder;
   private final RaftOptions options;
+  private final SnapshotFetch.Shortfall shortfall = new SnapshotFetch.Shortfall();
   private final Map<Long, byte[]> lists = new ConcurrentHashMap<>();
 
   SnapshotFolders(DataFolder folder, RaftOptions options) {
@@ -154,6 +155,6 @@ final class SnapshotFolders extends LocalSnapshotStorage {
 
   @Override
   public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions copying) {
-    return SnapshotFetch.begin(this, uri, copying);
+    return SnapshotFetch.begin(this, uri, copying, shortfall);
   }
 }

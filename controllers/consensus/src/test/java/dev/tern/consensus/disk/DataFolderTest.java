@@ -290,6 +290,7 @@ class DataFolderTest {
 
   @Test
   void aSpareThatCouldNotBeMadeIsMadeWhenItIsNeeded() throws IOException {
+    Files.delete(data.resolve("log/spare"));
     Path obstacle = Files.createDirectories(data.resolve("log/spare/obstacle"));
     try (var folder = open(false)) {
       Pause.sleep(Duration.ofMillis(100));

@@ -97,14 +97,14 @@ class FailedSyncTest {
     try (SnapshotReader offered = leadersSnapshot(raft)) {
       String uri = offered.generateURIForCopy();
       failTheDevice();
-      var failing = SnapshotFetch.begin(own, uri, options);
+      var failing = SnapshotFetch.begin(own, uri, options, new SnapshotFetch.Shortfall());
       failing.join();
       assertThat(failing.getRaftError()).isEqualTo(RaftError.EIO);
       assertThat(own.open()).isNull();
 
       var elsewhere = new LocalSnapshotStorage(root.resolve("well").toString(), "", raft);
       elsewhere.init(null);
-      var sound = SnapshotFetch.begin(elsewhere, uri, options);
+      var sound = SnapshotFetch.begin(elsewhere, uri, options, new SnapshotFetch.Shortfall());
       sound.join();
       assertThat(sound.isOk()).as("%s", sound).isTrue();
     } finally {
@@ -127,14 +127,78 @@ class FailedSyncTest {
               root.resolve("small/own").toString(), "", options.getRaftOptions());
       own.init(null);
       String uri = offered.generateURIForCopy();
-      var cramped = SnapshotFetch.begin(own, uri, options);
+      var cramped = SnapshotFetch.begin(own, uri, options, new SnapshotFetch.Shortfall());
       cramped.join();
       assertThat(cramped.getRaftError()).isEqualTo(RaftError.EAGAIN);
       assertThat(own.open()).isNull();
 
-      var again = SnapshotFetch.begin(own, uri, options);
+      var again = SnapshotFetch.begin(own, uri, options, new SnapshotFetch.Shortfall());
       again.join();
       assertThat(again.isOk()).as("%s", again).isTrue();
+    } finally {
+      options.getRaftClientService().shutdown();
+      Shell.run(root, "umount -l small");
+    }
+  }
+
+  @Test
+  void butNotBeforeThereIsMoreRoom() throws Exception {
+    SnapshotCopierOptions options = copying();
+    Shell.run(
+        root,
+        """
+        mkdir small && mount -t tmpfs -o size=8m tmpfs small &&
+        touch small/lock && fallocate -l 4K small/reserve && fallocate -l 7936K small/filler""");
+    try (SnapshotReader offered = leadersSnapshot(options.getRaftOptions())) {
+      var own =
+          new LocalSnapshotStorage(
+              root.resolve("small/own").toString(), "", options.getRaftOptions());
+      own.init(null);
+      String uri = offered.generateURIForCopy();
+      var shortfall = new SnapshotFetch.Shortfall();
+      Shell.run(root, "fallocate -l 128K small/more");
+      var cramped = SnapshotFetch.begin(own, uri, options, shortfall);
+      cramped.join();
+      assertThat(cramped.getRaftError()).isEqualTo(RaftError.EAGAIN);
+
+      var again = SnapshotFetch.begin(own, uri, options, shortfall);
+      Thread.sleep(1000);
+      Shell.run(root, "rm small/filler");
+      again.join();
+      assertThat(again.isOk()).as("%s", again).isTrue();
+    } finally {
+      options.getRaftClientService().shutdown();
+      Shell.run(root, "umount -l small");
+    }
+  }
+
+  @Test
+  void aCopyFindsInodesInTheReserve() throws Exception {
+    SnapshotCopierOptions options = copying();
+    Shell.run(
+        root,
+        "mkdir small && mount -t tmpfs -o size=8m,nr_inodes=200 tmpfs small && touch small/lock small/reserve");
+    try (SnapshotReader offered = leadersSnapshot(options.getRaftOptions())) {
+      Blanks.refill(root.resolve("small"), 1024);
+      var own =
+          new LocalSnapshotStorage(
+              root.resolve("small/own").toString(), "", options.getRaftOptions()) {
+            @Override
+            public SnapshotWriter create() {
+              SnapshotWriter writer = super.create();
+              for (int n = 0; Inodes.of(root.resolve("small")).free() > 0; n++) {
+                assertThat(root.resolve("small/filler-" + n).toFile().mkdir()).isTrue();
+              }
+              return writer;
+            }
+          };
+      own.init(null);
+      var copy =
+          SnapshotFetch.begin(
+              own, offered.generateURIForCopy(), options, new SnapshotFetch.Shortfall());
+      copy.join();
+      assertThat(copy.getRaftError()).isNotEqualTo(RaftError.EIO);
+      assertThat(Blanks.missingInodes(root.resolve("small"))).isPositive();
     } finally {
       options.getRaftClientService().shutdown();
       Shell.run(root, "umount -l small");

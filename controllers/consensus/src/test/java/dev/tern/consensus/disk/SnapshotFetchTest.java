@@ -30,7 +30,8 @@ class SnapshotFetchTest {
         SnapshotFetch.begin(
             new LocalSnapshotStorage(folder.toString(), "", node.getRaftOptions()),
             "remote://a:1/1",
-            new SnapshotCopierOptions("tern", stopping, null, node.getRaftOptions(), node));
+            new SnapshotCopierOptions("tern", stopping, null, node.getRaftOptions(), node),
+            new SnapshotFetch.Shortfall());
     fetch.join();
     assertThat(fetch.getRaftError()).isEqualTo(RaftError.ECANCELED);
   }
