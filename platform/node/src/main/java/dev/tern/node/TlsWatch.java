@@ -116,13 +116,14 @@ final class TlsWatch {
     }
     String name = Identity.of(own).name();
     endedSoon |= CertificateExpiries.warning(name, own.getNotAfter().toInstant()).isPresent();
+    boolean later = Identity.of(filed).expires().isAfter(Identity.of(own).expires());
     boolean renews =
         filed.getPublicKey().equals(own.getPublicKey())
-            && filed.getNotAfter().after(own.getNotAfter())
+            && later
             && trustedAtStart.stream().anyMatch(it -> signed(it, filed) && signed(it, own));
     boolean endsSoon =
         CertificateExpiries.warning(name, filed.getNotAfter().toInstant()).isPresent();
-    if (!(renews || (endedSoon && (!endsSoon || filed.getNotAfter().after(own.getNotAfter()))))) {
+    if (!(renews || (endedSoon && (!endsSoon || later)))) {
       return;
     }
     if (!Identity.of(filed).name().equals(name) || !hosts(filed).containsAll(hosts(own))) {
