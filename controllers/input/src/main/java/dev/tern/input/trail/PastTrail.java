@@ -202,19 +202,23 @@ public final class PastTrail implements AutoCloseable {
             true,
             MOST_WEIGHT / 2,
             step));
+    // The snapshot is on the disk already, and no replay would bring this back.
+    if (started) {
+      soon(this::sync);
+    }
   }
 
   private void offer(Queued next) {
     weight.addAndGet(next.weight);
     queue.add(next);
     if (started && weight.get() >= PROMPT_WEIGHT && flushDue.compareAndSet(false, true)) {
-      flushSoon();
+      soon(this::flush);
     }
   }
 
-  private void flushSoon() {
+  private void soon(Runnable task) {
     try {
-      thread.execute(() -> Fatal.guard(this::flush));
+      thread.execute(() -> Fatal.guard(task));
     } catch (RejectedExecutionException _) {
       // It is closed.
     }

@@ -10,6 +10,7 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.config.store.Catalog;
 import dev.tern.config.store.WayBack;
+import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.Json;
@@ -18,11 +19,14 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -191,6 +195,28 @@ class SharedPastTest {
 
     open(Map.of());
     assertThat(markAt("acme", first)).isEqualTo(first);
+  }
+
+  @Test
+  void aLeapIsSyncedAtOnce() {
+    open(Map.of());
+    trail.start();
+    Catalog before = driver.catalog();
+    driver.accept("put network bolt/more");
+    try (var recording = new RecordingStream()) {
+      var synced = new CountDownLatch(1);
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.onEvent(
+          "jdk.FileForce",
+          event -> {
+            if (String.valueOf(event.getString("path")).startsWith(folder + "/")) {
+              synced.countDown();
+            }
+          });
+      recording.startAsync();
+      trail.leap(before, driver.catalog(), 0, 0);
+      assertThat(Waiting.until(Duration.ofSeconds(30), () -> synced.getCount() == 0)).isTrue();
+    }
   }
 
   private interface Meanwhile {
