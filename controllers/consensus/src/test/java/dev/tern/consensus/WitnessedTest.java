@@ -9,6 +9,8 @@ import dev.tern.consensus.disk.NoteFile;
 import dev.tern.consensus.jraft.JRaftInternals;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
@@ -210,6 +212,24 @@ class WitnessedTest {
       members.start("b", "c");
       members.save("b", "after");
       assertThat(members.leader()).isNotEqualTo("a");
+    } finally {
+      freed.complete(null);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "hung-member-delays-an-election", sometimes = true)
+  void norForAsLongAsAChangeMayTake() throws IOException {
+    rollBackWithMemory();
+    members.hideWitness();
+    members.start("a");
+    var freed = members.holdWitnessLinks();
+    try {
+      long began = System.nanoTime();
+      members.start("b", "c");
+      members.save("b", "after");
+      var took = Duration.ofNanos(System.nanoTime() - began);
+      KnownBugs.demand(() -> assertThat(took).isLessThan(Duration.ofSeconds(10)));
     } finally {
       freed.complete(null);
     }
