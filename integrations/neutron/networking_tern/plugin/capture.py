@@ -45,6 +45,8 @@ _WATCHED = {
     'qos_packet_rate_limit_rules': {model.QOS_POLICY: 'qos_policy_id'},
 }
 _SHARED = (model.GROUP, model.ADDRESS_GROUP, model.ROUTER, model.QOS_POLICY)
+# The rows by which a port brings a copy to its tenant, and the columns that name that.
+_TIES = {'routerports': (model.ROUTER, 'router_id'), 'securitygroupportbindings': (model.GROUP, 'security_group_id')}
 # No other deletion is judged, so a rule can be revoked whatever else is wrong with its group.
 _CHECKED_DELETIONS = ('externalnetworks', 'ipallocations')
 # Two requests that added to one parent would each wait to read the other's row. So they take turns at that parent.
@@ -96,6 +98,7 @@ class _Changes:
 
     def __init__(self) -> None:
         self.former_holders: dict[Key, set[str]] = {}
+        self.left_copies: set[tuple[str, Key]] = set()
         self.to_check: set[Key] = set()
         self.readdressed: set[str] = set()
         self.renamed: set[str] = set()
@@ -118,6 +121,11 @@ class _Changes:
                 self.former_holders[key] = _holders(db, key)
             if check:
                 self.to_check.add(key)
+        if table in _TIES and not check and getattr(row, 'port_type', '') != constants.DEVICE_OWNER_ROUTER_GW:
+            # Afterwards nothing leads from the copy to this tenant, and nothing in Tern need name it.
+            kind, column = _TIES[table]
+            self.left_copies |= {(project, Key(kind, getattr(row, column).lower()))
+                                 for project in self.former_holders[Key(model.PORT, row.port_id.lower())]}
 
     def note_use(self, table: str, row: Any) -> None:
         if table != 'networkrbacs' or row.action == 'access_as_shared':
@@ -126,7 +134,7 @@ class _Changes:
     def note_leaving(self, connection: Any, port: Any) -> None:
         """An external network's last guest takes its subnets out of Tern."""
         db, network = Snapshot(connection, locking=True), port.network_id.lower()
-        if ports.is_guests(port) and segments.is_external(db, network):
+        if segments.is_external(db, network):
             subnets = (Key(model.SUBNET, subnet.id) for subnet in db.rows('subnets', network_id=network))
             for key in Key(model.EXTERNAL_NETWORK, network), *subnets:
                 self.former_holders.setdefault(key, set())
@@ -167,8 +175,8 @@ class _Changes:
             self.note(db.connection, 'floatingips', floating, check=False)
         for leg in db.rows_of('routerports', 'port_id', changed_ports):
             self.note(db.connection, 'routerports', leg, check=Key(model.PORT, leg.port_id) in self.to_check)
-        marks.add(db, (Mark(Stage.SEND, project, key) for key, former in self.former_holders.items()
-                       for project in former | _holders(db, key)))
+        due = [(project, key) for key, former in self.former_holders.items() for project in former | _holders(db, key)]
+        marks.add(db, (Mark(Stage.SEND, project, key) for project, key in (*due, *sorted(self.left_copies))))
 
 
 @functools.cache
@@ -236,6 +244,8 @@ def _updating(mapper: Any, connection: Any, row: Any) -> None:
     altered = {column.key for column in mapper.column_attrs if state.attrs[column.key].history.has_changes()}
     if altered - (set() if table == 'ml2_port_bindings' else {'status', 'name'}):
         _Changes.of(state.session).note(connection, table, row, check=True)
+    if table == 'ports' and 'device_owner' in altered and not ports.is_guests(row):
+        _Changes.of(state.session).note_leaving(connection, row)
     if table == 'subnets' and 'gateway_ip' in altered:
         db = Snapshot(connection, locking=True)
         inside = [address.port_id for address in db.rows('ipallocations', subnet_id=row.id)]
@@ -259,7 +269,8 @@ def _deleting(mapper: Any, connection: Any, row: Any) -> None:
         changes.note_use(table, row)
     if table == 'ports':  # It may have reserved a virtual IP, and nothing else will lead to its network.
         changes.former_holders[Key(model.PAIR_RANGES, row.network_id.lower())] = set()
-        changes.note_leaving(connection, row)
+        if ports.is_guests(row):
+            changes.note_leaving(connection, row)
     if table != 'standardattributes':  # Neutron deletes such a row only with its resource.
         changes.note_cascade(connection, mapper.local_table, row)
 

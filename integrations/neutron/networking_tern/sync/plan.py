@@ -4,7 +4,7 @@ from typing import Iterable, Iterator, NamedTuple
 from networking_tern import model
 from networking_tern.model import Fields, Key
 from networking_tern.sync.comparison import Pair
-from networking_tern.translate import addresses, routers
+from networking_tern.translate import addresses, routers, uplinks
 
 
 class Step(NamedTuple):
@@ -15,7 +15,8 @@ class Step(NamedTuple):
 def _steps(kind: str, pair: Pair) -> Iterator[Step]:
     """What Neutron wants, and then ever less. To leave a refused resource as it is would keep what was revoked."""
     wanted, held = pair.wanted or {}, pair.held or {}
-    if wanted and not (kind == model.SUBNET and pair.problem):  # What remains of a subnet is only enough for a patch.
+    # What remains of a subnet or an external network is only enough for a patch.
+    if wanted and not (kind in (model.SUBNET, model.EXTERNAL_NETWORK) and pair.problem and 'cidr' not in wanted):
         yield Step('put', wanted)
         # IPv4 does not wait for IPv6.
         if kind == model.SUBNET and wanted.get('cidr6') and not held.get('cidr6'):
@@ -43,6 +44,9 @@ def _steps(kind: str, pair: Pair) -> Iterator[Step]:
             if held.get('cidr6') not in (None, wanted.get('cidr6')):
                 yield Step('patch', {'router': router, 'cidr6': None})
             yield Step('patch', {'router': router})
+    elif kind == model.EXTERNAL_NETWORK and held:  # Neutron may have given its former VLAN to another network.
+        yield Step('patch', {field: wanted.get(field) for field in uplinks.OWN_SEGMENT})
+        yield Step('patch', uplinks.OWN_SEGMENT)
     elif kind == model.PORT:
         # These need floods, which a cluster in mid-upgrade or a wide project lacks. The guest keeps its own address.
         if wanted.get(model.ANTI_SPOOFING) is False:

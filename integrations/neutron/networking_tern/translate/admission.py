@@ -77,10 +77,6 @@ def _check_resource(db: Snapshot, key: Key) -> None:
         for holder in db.column('SELECT port_id FROM ipallocations WHERE ip_address = :ip AND subnet_id = :subnet',
                                 ip=fields['gateway_ip'], subnet=key.name):
             ports.port(db, holder)
-    elif key.kind == model.SUBNET:
-        for subnet in db.rows('subnets', id=key.name):
-            if not segments.is_external(db, subnet.network_id):
-                ipv6.check_origin(db, subnet)
     elif key.kind == model.NETWORK and not segments.is_for_guests(db, key.name):
         owners = db.query('SELECT DISTINCT device_owner FROM ports WHERE network_id = :name', name=key.name)
         require(segments.physical(db, key.name) or not any(map(ports.is_guests, owners)),

@@ -4,7 +4,7 @@ import ipaddress
 from networking_tern import config
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported, require
-from networking_tern.translate import addresses
+from networking_tern.translate import addresses, segments
 
 _LEAST_MTU = 1280
 
@@ -21,8 +21,10 @@ def routers_at(db: Snapshot, row: Row, only_working: bool = True) -> list[str]:
     """The router that has a subnet's gateway address, if any."""
     return db.column(
         'SELECT r.id FROM ipallocations a JOIN ports p ON p.id = a.port_id JOIN routerports l ON l.port_id = p.id '
-        'JOIN routers r ON r.id = l.router_id WHERE a.ip_address = :ip AND a.subnet_id = :subnet'
-        + (' AND p.admin_state_up AND r.admin_state_up' if only_working else ''), ip=row.gateway_ip, subnet=row.id)
+        'JOIN routers r ON r.id = l.router_id JOIN networks n ON n.id = p.network_id '
+        'WHERE a.ip_address = :ip AND a.subnet_id = :subnet'
+        + (' AND p.admin_state_up AND r.admin_state_up AND n.admin_state_up' if only_working else ''),
+        ip=row.gateway_ip, subnet=row.id)
 
 
 def in_use(db: Snapshot, network_id: str) -> Row:
@@ -44,6 +46,8 @@ def in_use(db: Snapshot, network_id: str) -> Row:
 def check(db: Snapshot, row: Row) -> None:
     """Raises Unsupported for a subnet that guests cannot have."""
     _check_network(db, row)
+    if not segments.is_external(db, row.network_id):
+        _check_origin(db, row)
     cidr = addresses.prefix(row.cidr)
     require(cidr.prefixlen == 64, f'the prefix of {cidr} must be /64')
     require(row.gateway_ip in (None, str(cidr[0]), str(cidr[1])), f'its gateway must be {cidr[0]} or {cidr[1]}')
@@ -60,7 +64,7 @@ def check(db: Snapshot, row: Row) -> None:
                 "a network's IPv4 and IPv6 subnets must have the same router")
 
 
-def check_origin(db: Snapshot, row: Row) -> None:
+def _check_origin(db: Snapshot, row: Row) -> None:
     """Anybody may name any range, and could thus take a public one from its owner. Only operators share with all."""
     cidr = addresses.prefix(row.cidr)
     if any(map(cidr.overlaps, map(addresses.prefix, config.pools6()))):

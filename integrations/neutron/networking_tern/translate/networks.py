@@ -33,6 +33,13 @@ def network(db: Snapshot, name: str) -> Fields | None:
 
 
 def external_network(db: Snapshot, name: str) -> Fields | None:
+    try:
+        return _external_network(db, name)
+    except Unsupported as problem:
+        raise Unsupported(str(problem), uplinks.labelling(db, name)) from None
+
+
+def _external_network(db: Snapshot, name: str) -> Fields | None:
     external = segments.is_external(db, name)
     if not external and not segments.physical(db, name):
         return None

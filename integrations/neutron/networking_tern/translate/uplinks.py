@@ -14,6 +14,8 @@ from networking_tern.model import Fields
 from networking_tern.translate import segments
 
 _UNHEARD = b''
+# A network with these fields is on no shared uplink.
+OWN_SEGMENT: Fields = {'physical_network': None, 'vlan': None}
 
 
 class Uplink(NamedTuple):
@@ -30,7 +32,7 @@ def are_shared(db: Snapshot, network_id: str) -> bool:
 
 def labelling(db: Snapshot, network_id: str) -> Fields:
     if not are_shared(db, network_id):
-        return {'physical_network': None, 'vlan': None}
+        return dict(OWN_SEGMENT)
     return {'physical_network': segments.physical(db, network_id).physical_network, 'vlan': vlan(db, network_id)}
 
 

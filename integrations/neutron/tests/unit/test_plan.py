@@ -35,6 +35,24 @@ class PlanTest(unittest.TestCase):
         self.assertEqual(rules(2)['rules'], plan.operations()[GROUP]['rules'])
         self.assertEqual({GROUP: 'too many'}, plan.refusals)
 
+    def test_a_refused_external_network_does_not_stay_on_its_former_vlan(self):
+        key, held = Key('external_network', 'e'), {'cidr': 'a', 'physical_network': 'rack', 'vlan': 1}
+        moved = {'physical_network': 'rack', 'vlan': 2}
+        for pair in Pair({'cidr': 'b', **moved}, held), Pair(moved, held, 'only its segment can be held'):
+            plan = plan_of({key: pair})
+            if not pair.problem:
+                plan.refuse(key, 'its range is in use')
+            self.assertEqual({'op': 'patch', **key._asdict(), **moved}, plan.operations()[key])
+            plan.refuse(key, 'that VLAN is taken')
+            self.assertEqual({'op': 'patch', **key._asdict(), 'physical_network': None, 'vlan': None},
+                             plan.operations()[key])
+
+    def test_a_refused_external_network_keeps_the_vlan_that_it_should_have(self):
+        key, segment = Key('external_network', 'e'), {'physical_network': 'rack', 'vlan': 1}
+        plan = plan_of({key: Pair({'cidr': 'b', **segment}, {'cidr': 'a', **segment})})
+        plan.refuse(key, 'its range is in use')
+        self.assertEqual({}, plan.operations())
+
     def test_a_refused_prefix_leaves_its_guests_their_ipv4(self):
         port = {'ip': 'new', 'ip6': 'fd00::5', 'allowed_address_pairs': [{'ip': '::/0'}]}
         plan = plan_of({SUBNET: Pair({'cidr': 'a', 'cidr6': 'b'}, {'cidr': 'a'}), PORT: Pair(port, {'ip': 'old'})})

@@ -1,0 +1,13 @@
+# Under Neutron, a plain member could get another project's IPv6 traffic
+
+Status: fixed
+
+**Found by** a tester of the Neutron driver, in 0.8.0.
+
+**How it showed.** A member made its own network external by RBAC, gave it another project's public /64, and made it private again. When the owner let go of the prefix for a moment, the member's guest got its calls.
+
+**Cause.** Only the request that made a subnet was asked where its prefix came from, and not on an external network. The translation never asked.
+
+**Fix.** The question is part of `ipv6.check`, which both the requests and the translation use. So the network cannot turn private, and such a prefix that exists already is left out and reported.
+
+**Test.** `test_leftovers.test_a_network_that_was_external_keeps_no_public_prefix`.
