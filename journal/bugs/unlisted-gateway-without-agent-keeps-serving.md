@@ -29,7 +29,18 @@ From level 8, no address or prefix is allocated until every switch has confirmed
 A restored cluster's gateways broadcast twice as many frames.
 
 **At adoption** Step 3 of the proof below is false where the old tenant has a port on a known switch, whose rules then name the lost gateway's tunnel address.
-The dry run of an adoption now lists such addresses, and `tern adopt` refuses unless it is forced. It costs one more reading of each table. A plain patch of `adopt_from` is not checked, nor is a switch that is down, nor a recovery that keeps the cluster's id.
+The dry run of an adoption now lists such addresses, and `tern adopt` refuses unless it is forced. It costs one more reading of each table.
+
+That check missed a plain patch of `adopt_from`, a switch that was down, and a recovery that keeps the cluster's id. So from level 10 the evidence is also taken where it would be destroyed.
+Before a chassis controller replaces a table that may be of a lost history, it tells the input controllers the tunnel addresses in it. They log those before they count the switch's confirmation.
+One that no switch has had holds every free address, until it is registered or `tern forget` names it. A table that had only lagged does not count after a recovery.
+
+| Not chosen | Why |
+| --- | --- |
+| Refuse a plain patch too, and a switch that cannot be read | A switch that is registered with `adopt_from` can never be read first, so operators would learn to force. A recovery has no step to refuse |
+| Leave such a table alone until an operator has spoken | Revocations would wait on that switch, and a chassis controller knows only its own shard's addresses |
+
+The addresses are lost if that controller dies after its write, and no input controller has heard them or lives to log them. Each other table that names the switch is a further chance.
 
 **What is left** A gateway whose switch was registered after the backup, is named by no table that is read, is not registered again, and hears none of the new gateway's broadcasts.
 So [the manual](../../docs/recovery.md#restore) has the operator register such switches again.
@@ -55,6 +66,6 @@ A later reading tried to break what is left of the proof.
 
 It stands.
 
-**Test** In `CutOffGatewayTest`, a real switch with no agent obeys a notice for an address, for a prefix, and after it became a gateway without its agent. `GatewayFencingTest` has a gateway send one.
+**Test** `NewHistoryTest.aSwitchThatOnlyTheLostHistoryHadHoldsOutsideAddresses` plays the three ways, and `UnknownSwitchesTest` the hold. In `CutOffGatewayTest`, a real switch with no agent obeys a notice for an address, for a prefix, and after it became a gateway without its agent. `GatewayFencingTest` has a gateway send one.
 `LostGatewayTest` restores a cluster and gives the address away, with both agents dead and only plain ARP passing. It fails without the controller's part, and without the plain forms. `SignedClaimsTest` has a controller's signature.
 `itServesUntilANoticeReachesIt` shows the limit, and `RecoveryTest.aTableThatNamesAnUnregisteredSwitchIsAdoptedOnlyByForceOrOnceThatIsRegistered` the refusal. In one whole restore on real switches, with the lost gateway's agent dead, the former tenant got none of 20 flooded datagrams, and the new one all.

@@ -11,6 +11,7 @@ import dev.tern.chassis.table.Update;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.report.Adoption;
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.NamedTunnels;
 import dev.tern.confirm.report.Progress;
 import dev.tern.confirm.report.SeatReport;
 import dev.tern.confirm.uplink.InputLinks;
@@ -386,6 +387,11 @@ final class Fleet {
     @Override
     public void seats(int switchKey, @Nullable SeatReport report) {
       progressed |= !closed && context.inputs.seats(switchKey, report);
+    }
+
+    @Override
+    public void tell(NamedTunnels named) {
+      context.inputs.tell(named);
     }
 
     @Override

@@ -99,6 +99,7 @@ final class Commands {
               spans,
               state.levels.has(Feature.SHARED_INSTALLED_SPANS) ? InstalledChanges.SHARED_SPANS : 0);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
+      case Command.NameTunnels(var groups) -> state.noteTunnels(groups);
       case Command.Lost(var stays) -> state.installed.lost.put(stays);
       case Command.LimitAnswers(String member, long bytes) -> state.rooms.set(member, bytes);
       case Command.Allow(Budget budget) -> state.spending.follow(budget);

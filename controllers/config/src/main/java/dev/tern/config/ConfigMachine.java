@@ -150,6 +150,11 @@ public final class ConfigMachine {
     return state.historyBegan;
   }
 
+  /** The tunnel addresses of the switches that only a lost history had. Any thread may ask. */
+  public List<Integer> unknownSwitches() {
+    return List.copyOf(state.numbers.unknown.awaited());
+  }
+
   /** Oldest first. Thread-safe. */
   public List<HistoryStarts.Start> historyStarts() {
     return state.histories.all();

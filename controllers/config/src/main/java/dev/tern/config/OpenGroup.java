@@ -22,6 +22,7 @@ import dev.tern.config.state.BudgetSpending;
 import dev.tern.config.state.State;
 import dev.tern.config.store.Former;
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -29,6 +30,7 @@ import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import dev.tern.node.ArrayBuf;
 import dev.tern.node.Digests;
+import dev.tern.node.Feature;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import java.util.ArrayList;
@@ -174,9 +176,18 @@ final class OpenGroup implements Transaction.Effects {
     kept = true;
   }
 
-  /** Lets the tombstones of that name go with this group. */
+  /** Lets the tombstones of that name go with this group. An unknown switch goes by its address. */
   void forget(String name) {
-    if (!state.tombstones.forget(name, state.position.group())) {
+    boolean wasDeleted = state.tombstones.forget(name, state.position.group());
+    IpAddress ip = state.levels.has(Feature.UNKNOWN_SWITCHES) ? IpAddress.parse(name) : null;
+    if (!wasDeleted
+        && ip != null
+        && !ip.isV6()
+        && state
+            .datapaths()
+            .noneMatch(node -> node.tunnelIp() == ip.toInt() || node.name().equals(name))) {
+      state.numbers.unknown.accountFor(ip.toInt());
+    } else if (!wasDeleted) {
       throw new Refusal(
           Problem.Code.NOT_FOUND,
           "no deleted switch of that name is waiting to be emptied; delete a switch before you forget it");

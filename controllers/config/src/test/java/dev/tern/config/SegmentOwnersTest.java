@@ -292,8 +292,10 @@ class SegmentOwnersTest {
     driver.accept("delete port bolt/b");
     ConfigMachine replay = driver.copy().machine;
 
-    String export = "put port bolt/b {subnet: 'lan', mac: '%s', ip6: '%s', revision: %d}";
-    Driver.accepted(driver.send(BOLT, null, export.formatted(mac, ip6, Operation.ANY_READ)));
+    String export =
+        "put port bolt/b {subnet: 'lan', mac: '%s', ip6: '%s', revision: %d}"
+            .formatted(mac, ip6, Operation.ANY_READ);
+    Driver.accepted(driver.send(BOLT, null, export));
     assertThat(driver.field("port bolt/b", "mac")).isNotEqualTo(mac);
     assertThat(driver.field("port bolt/b", "ip6")).isNotEqualTo(ip6);
     assertThat(replay.replay(driver.lastGroup.changes()).group().records())

@@ -9,6 +9,7 @@ import dev.tern.input.duty.KeptProgress;
 import dev.tern.input.duty.LevelRollout;
 import dev.tern.input.duty.LossRecorder;
 import dev.tern.input.duty.Placer;
+import dev.tern.input.duty.TunnelRecorder;
 import dev.tern.input.duty.VoterNews;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Monitor;
@@ -37,6 +38,7 @@ final class DutiesStage {
   final Rollouts rollouts;
   private final KeptProgress kept;
   private final StageSetup setup;
+  private final TunnelRecorder tunnels;
   private final LinksStage links;
   private final LogStage applied;
 
@@ -49,7 +51,8 @@ final class DutiesStage {
     Installs installs = links.installs;
     Workers workers = setup.workers();
     unheard = new UnheardSwitches(configuration, health);
-    settler = new Settler(installs, configuration, health::outOfTouch);
+    tunnels = new TunnelRecorder(configuration, installs);
+    settler = new Settler(tunnels::settled, configuration, health::outOfTouch);
     waits = new InstallWaits(installs, configuration, health, links.installsLoop, workers.bulk());
     ports = new PortStates(configuration, health, unheard, workers.housekeeping());
     var recollection =
@@ -99,6 +102,7 @@ final class DutiesStage {
     kept.addTo(duties);
     waits.recorder().addTo(duties);
     new LossRecorder(configuration, installs, health).addTo(duties);
+    tunnels.addTo(duties);
     ports.addTo(duties);
     unheard.addTo(duties, installs, workers.housekeeping());
     applied.timeline.addTo(duties);

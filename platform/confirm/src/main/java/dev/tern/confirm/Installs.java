@@ -488,6 +488,14 @@ public final class Installs {
     loop.execute(() -> adoptions.ask(asked, answer));
   }
 
+  /**
+   * By address, the highest group of the {@link dev.tern.confirm.report.NamedTunnels} that were
+   * heard. Any thread may read it, and take out what is logged.
+   */
+  public Map<Integer, Long> unloggedTunnels() {
+    return adoptions.tunnels;
+  }
+
   /** Reports that arrive together share one review. */
   private void heard() {
     if (!reviewDue && !(waits.isEmpty() && watches.isEmpty())) {

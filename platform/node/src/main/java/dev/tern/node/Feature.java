@@ -113,7 +113,8 @@ public enum Feature {
   EXISTING_FLOATING_IPS_PUT_BACK(FeatureLevel.STRICT),
   FLOODS_LIMITED_BY_GROWTH(FeatureLevel.STRICT),
   KEPT_SHORTFALLS(FeatureLevel.STRICT),
-  SEGMENT_OWNERS(FeatureLevel.STRICT);
+  SEGMENT_OWNERS(FeatureLevel.STRICT),
+  UNKNOWN_SWITCHES(FeatureLevel.STRICT);
 
   private final int since;
 

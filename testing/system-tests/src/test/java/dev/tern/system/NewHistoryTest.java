@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -436,21 +437,86 @@ class NewHistoryTest {
     assertNothingCarriesOver(lost);
   }
 
+  /** The only sign of it is the table of hv-0, which is replaced with no look by the command. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a plain patch", "a switch that is down", "a recovery"})
+  void aSwitchThatOnlyTheLostHistoryHadHoldsOutsideAddresses(String way) {
+    installed(
+        "{'op':'put','kind':'external_network','name':'out','cidr':'203.0.113.0/24','switches':['hv-0']}",
+        "out");
+    String backup = dir.resolve("backup").toString();
+    cluster.cli("backup", backup).ok();
+    String former = client.get("/v1/status").path("cluster").asString();
+    List<Node> survivor = cluster.select("leader");
+    List<Node> others =
+        cluster.local().nodes(Role.INPUT).stream()
+            .filter(node -> !node.name().equals(survivor.getFirst().name()))
+            .toList();
+    cluster.chaos().inflict(Fault.KILL, survivor);
+    client.call(
+        "PUT",
+        "/v1/switches/later",
+        Map.of(
+            "address",
+            "tcp:127.0.0.1:1",
+            "datapath_id",
+            "00000000000000f1",
+            "tunnel_ip",
+            "192.0.2.77"));
+    client.call("PUT", "/v1/tenants/shop/ports/far", Map.of("subnet", "web", "switch", "later"));
+    client.call(
+        "PUT",
+        "/v1/tenants/shop/ports/near?wait=reachable&timeout=40s",
+        Map.of("subnet", "web", "switch", "hv-0"));
+
+    if (way.equals("a recovery")) {
+      cluster.chaos().inflict(Fault.WIPE, others);
+      cluster.chaos().mend(cluster.local().nodes(Role.INPUT));
+      awaitProblem("most input controllers have lost their data");
+      others.forEach(node -> cluster.cli("members", "trust-disk", node.name(), "--force").ok());
+    } else {
+      restore(backup);
+      if (way.equals("a plain patch")) {
+        client.call("PATCH", "/v1/switches/hv-0", Map.of("adopt_from", former));
+      } else {
+        cluster.chaos().inflict(Fault.PAUSE, cluster.select("hv-0"));
+        cluster.cli("adopt", "hv-0", "--from", former).ok();
+        cluster.chaos().mend(cluster.select("hv-0"));
+      }
+    }
+    installed(port("kept", ""), "same");
+
+    String router =
+        "{'op':'put','kind':'router','tenant':'shop','name':'r','external_network':'out'}";
+    assertThat(
+            Waiting.until(
+                LIMIT,
+                () -> client.get("/v1/status").path("advice").toString().contains("192.0.2.77")))
+        .isTrue();
+    assertThat(cluster.cli("addresses", "out").ok().out()).contains(" 0 free");
+    cluster.cli("forget", "192.0.2.77").ok();
+    installed(router, "router");
+  }
+
+  private void restore(String backup) {
+    cluster.chaos().inflict(Fault.WIPE, cluster.local().controllers());
+    Cli.run(
+            "restore",
+            backup,
+            "--cluster=" + dir.resolve(Deployment.FILE),
+            "--name=input-0",
+            "--data=" + cluster.local().node("input-0").data())
+        .ok();
+    cluster.cli("up").ok();
+  }
+
   @Test
   void oneBackupIsRestoredTwice() {
     String backup = dir.resolve("backup").toString();
     cluster.cli("backup", backup).ok();
     Told lost = saveLatePort();
     for (int round = 0; round < 2; round++) {
-      cluster.chaos().inflict(Fault.WIPE, cluster.local().controllers());
-      Cli.run(
-              "restore",
-              backup,
-              "--cluster=" + dir.resolve(Deployment.FILE),
-              "--name=input-0",
-              "--data=" + cluster.local().node("input-0").data())
-          .ok();
-      cluster.cli("up").ok();
+      restore(backup);
       cluster.cli("adopt", "--all", "--wait").ok();
       lost = assertNothingCarriesOver(lost);
     }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -124,23 +125,30 @@ public final class AdoptCommand implements Callable<Integer> {
       unregistered(answers).ifPresent(output::warn);
       return answers;
     }
-    if (!change.force) {
-      String path = "/v1/changes?dry_run=true";
-      Optional<String> refusal =
-          unregistered(
-              changes.stream().map(ops -> client.call("POST", path, Map.of("ops", ops))).toList());
-      if (refusal.isPresent()) {
-        throw new IllegalStateException(refusal.get());
-      }
+    String path = "/v1/changes?dry_run=true";
+    List<JsonNode> tried =
+        changes.stream().map(ops -> client.call("POST", path, Map.of("ops", ops))).toList();
+    Optional<String> refusal = unregistered(tried);
+    if (refusal.isPresent() && !change.force) {
+      throw new IllegalStateException(refusal.get());
+    }
+    for (String ip : tunnelIps(tried).toList()) {
+      // Below level 10 the cluster waits for no such switch, and says that it knows none.
+      var answer = client.send("POST", "/v1/switches/" + ip + "/forget", null, FileChange.newKey());
+      var _ = answer.status() == 404 ? answer : answer.orThrow();
     }
     return changes.stream().map(ops -> change.submit(client, ops)).toList();
   }
 
-  private static Optional<String> unregistered(List<JsonNode> dryRuns) {
+  private static Stream<String> tunnelIps(List<JsonNode> dryRuns) {
     return dryRuns.stream()
         .flatMap(answer -> answer.at("/dry_run/unregistered_tunnel_ips").valueStream())
         .map(JsonNode::asString)
-        .distinct()
+        .distinct();
+  }
+
+  private static Optional<String> unregistered(List<JsonNode> dryRuns) {
+    return tunnelIps(dryRuns)
         .reduce((some, next) -> some + " " + next)
         .map(
             ips ->

@@ -15,7 +15,10 @@ import picocli.CommandLine.Parameters;
       "Its networks' keys may then go to other tenants, so it must never return with its old rules."
     })
 public final class ForgetCommand implements Runnable {
-  @Parameters(paramLabel = "SWITCH", description = "The name that it had.")
+  @Parameters(
+      paramLabel = "SWITCH",
+      description =
+          "The name that it had, or the tunnel address of one that a restore or a recovery has lost.")
   String name = "";
 
   @Mixin ClientOptions client = new ClientOptions();

@@ -5,6 +5,7 @@ import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Session;
 import dev.tern.chassis.session.Version;
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.NamedTunnels;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -324,6 +325,11 @@ final class SwitchControl implements Session.Listener {
     } else {
       driver.pingAnswered(1000L * Math.max(0, stamp(driver.loop.nanoTime()) - stamp));
     }
+  }
+
+  @Override
+  public void aboutToLose(NamedTunnels named) {
+    partition.tell(named);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.Update;
 import dev.tern.confirm.report.Adoption;
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.NamedTunnels;
 import dev.tern.confirm.report.SeatReport;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -38,6 +39,8 @@ public final class SwitchPartition {
     void seats(int switchKey, @Nullable SeatReport report);
 
     void answer(Adoption question, Adoption.Effect effect);
+
+    void tell(NamedTunnels named);
 
     /** The table, unless the switch has been dropped. */
     @Nullable DesiredTable table(int switchKey);
@@ -225,6 +228,10 @@ public final class SwitchPartition {
 
   void answer(Adoption question, Adoption.Effect effect) {
     driver.tell(() -> listener.answer(question, effect));
+  }
+
+  void tell(NamedTunnels named) {
+    driver.tell(() -> listener.tell(named));
   }
 
   void cover(int switchKey, TwinSwitchState cover) {

@@ -5,12 +5,15 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.numbers.HeldRanges;
 import dev.tern.config.numbers.HeldRanges.Held;
 import dev.tern.config.numbers.ReleasedAddresses;
+import dev.tern.config.numbers.UnknownSwitches;
 import dev.tern.config.state.State;
 import dev.tern.config.store.Draft;
+import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.Feature;
 import java.util.HashMap;
@@ -74,6 +77,14 @@ final class AddressGuard {
     if (!vouched && released.anyLost(network)) {
       throw anyOf(network, true, null);
     }
+    var unknown = state.numbers.unknown.awaited();
+    if (!vouched && !unknown.isEmpty()) {
+      String which = byOperator ? " with the tunnel address " + Addresses.ip(unknown.first()) : "";
+      throw unsettled(
+          "since a restore or a recovery, an unregistered switch%s may hold any free address of %s; retry once it is registered, or is stopped and forgotten"
+              .formatted(which, network.name()),
+          null);
+    }
     for (Held held : rangesOf(network)) {
       if ((held.range().contains(ip) || ReleasedAddresses.isStandIn(ip))
           && !(vouched && held.lost())) {
@@ -107,15 +118,30 @@ final class AddressGuard {
           && draft.continued() == null) {
         state.numbers.ranges.suspect(node.datapathId(), group);
         if (Feature.ALL_RANGES_HELD_AFTER_LOSS.at(level)
-            && (node.adoptFrom() != 0 || state.numbers.ranges.anyUnconfirmed(state.historyBegan))) {
+            && (node.adoptFrom() != 0
+                || state.numbers.unknown.awaited().contains(node.tunnelIp())
+                || state.numbers.ranges.anyUnconfirmed(state.historyBegan))) {
           state.numbers.ranges.holdEverythingFor(node.datapathId());
         }
       }
+      accountFor(draft.before);
+      accountFor(draft.after);
     }
     for (Draft draft : drafts.of(Kind.EXTERNAL_NETWORK)) {
       if (draft.after instanceof ExternalNetwork network) {
         state.numbers.ranges.listedBy(network, state.store);
       }
+    }
+  }
+
+  /** Until all have confirmed the new history, a table that names the switch may yet be read. */
+  private void accountFor(@Nullable Resource resource) {
+    UnknownSwitches unknown = state.numbers.unknown;
+    if (Feature.UNKNOWN_SWITCHES.at(level)
+        && resource instanceof Switch node
+        && (unknown.awaited().contains(node.tunnelIp())
+            || state.numbers.ranges.anyUnconfirmed(state.historyBegan))) {
+      unknown.accountFor(node.tunnelIp());
     }
   }
 

@@ -55,7 +55,10 @@ public record AddressUse(long first, long count, Status status, @Nullable Resour
     network.ranges().forEach(range -> holders.put(range.gatewayIp(), name));
     addHolders(state.store, network, holders);
     ReleasedAddresses released = state.numbers.addresses;
-    boolean allHeld = released.allUnsettled(network) || released.anyLost(network);
+    boolean allHeld =
+        released.allUnsettled(network)
+            || released.anyLost(network)
+            || !state.numbers.unknown.awaited().isEmpty();
     var guard = new AddressGuard(state, true);
     NavigableSet<Long> edges = edges(state, network);
     holders.keySet().forEach(ip -> cutAround(single(ip), edges));

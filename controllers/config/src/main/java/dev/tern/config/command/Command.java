@@ -22,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,6 +180,29 @@ public sealed interface Command {
     @Override
     public int level() {
       return FeatureLevel.STEADY;
+    }
+  }
+
+  /**
+   * Tells of tunnel addresses in tables that were replaced. One that a lost history's table had,
+   * and that no switch has, holds outside addresses back.
+   *
+   * @param groups by address, as in {@link dev.tern.confirm.report.NamedTunnels}
+   */
+  record NameTunnels(Map<Integer, Long> groups) implements Command {
+    static final byte TYPE = 88;
+
+    @Override
+    public int level() {
+      return FeatureLevel.STRICT;
+    }
+
+    private static NameTunnels read(ByteBuf in) {
+      Map<Integer, Long> groups = new TreeMap<>();
+      for (int left = in.readInt(); left > 0; left--) {
+        groups.put(in.readInt(), in.readLong());
+      }
+      return new NameTunnels(groups);
     }
   }
 
@@ -402,6 +426,10 @@ public sealed interface Command {
               out.writeBytes(change.encode());
             }
             case Settle settle -> settle.write(out);
+            case NameTunnels(var groups) -> {
+              out.writeByte(NameTunnels.TYPE).writeInt(groups.size());
+              new TreeMap<>(groups).forEach((ip, group) -> out.writeInt(ip).writeLong(group));
+            }
             case Lost(var stays) -> LostRules.write(out.writeByte(Lost.TYPE), stays);
             case Installed(long through, var spans) ->
                 Wire.writeList(
@@ -468,6 +496,7 @@ public sealed interface Command {
     int type = bytes[0];
     return switch (type) {
       case 3, Settle.TYPE -> Settle.read(in);
+      case NameTunnels.TYPE -> NameTunnels.read(in);
       case Lost.TYPE -> new Lost(LostRules.read(in));
       case Installed.TYPE -> new Installed(in.readLong(), Wire.readList(in, InstalledSpan::read));
       case 4 -> new IssueToken(Wire.readString(in), new Token(in.readLong(), in.readLong()));

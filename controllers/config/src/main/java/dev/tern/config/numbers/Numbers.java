@@ -38,6 +38,7 @@ public final class Numbers {
   public final ReleasedAddresses addresses;
   public final HeldRanges ranges;
   public final SegmentOwners segments;
+  public final UnknownSwitches unknown;
   public final FreedAhead freedKeys;
   public final Tenures tenures;
   private final Map<Kind, KeySpace> spaces;
@@ -51,6 +52,7 @@ public final class Numbers {
         new ReleasedAddresses(),
         new HeldRanges(),
         new SegmentOwners(),
+        new UnknownSwitches(),
         new FreedAhead(),
         new Tenures(new Cursors()),
         spaces(kind -> new KeySpace(kind == Kind.NETWORK ? LAST_VNI : Integer.MAX_VALUE)));
@@ -64,6 +66,7 @@ public final class Numbers {
       ReleasedAddresses addresses,
       HeldRanges ranges,
       SegmentOwners segments,
+      UnknownSwitches unknown,
       FreedAhead freedKeys,
       Tenures tenures,
       Map<Kind, KeySpace> spaces) {
@@ -74,6 +77,7 @@ public final class Numbers {
     this.addresses = addresses;
     this.ranges = ranges;
     this.segments = segments;
+    this.unknown = unknown;
     this.freedKeys = freedKeys;
     this.tenures = tenures;
     this.spaces = spaces;
@@ -202,6 +206,7 @@ public final class Numbers {
         addresses.copy(),
         ranges.copy(),
         segments.copy(),
+        unknown.copy(),
         freedKeys.copy(),
         tenures.copy(),
         spaces(kind -> keys(kind).copy()));

@@ -14,6 +14,7 @@ import dev.tern.config.table.Section;
 import dev.tern.config.table.StoredTable;
 import dev.tern.confirm.log.Departures;
 import dev.tern.confirm.log.InstalledChanges;
+import dev.tern.confirm.report.NamedTunnels;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
@@ -109,6 +110,7 @@ public final class State {
     sections.put(22, numbers.seats.freed);
     sections.put(23, numbers.tenures);
     sections.put(24, numbers.segments);
+    sections.put(25, numbers.unknown);
     sections.put(45, new InstalledSection(installed));
     sections.put(46, new LostRulesSection(installed.lost));
     sections.put(30, map);
@@ -189,6 +191,21 @@ public final class State {
     if (levels.has(Feature.ALL_RANGES_HELD_AFTER_LOSS)) {
       numbers.ranges.holdEverything(historyBegan);
     }
+  }
+
+  /** See {@link dev.tern.config.command.Command.NameTunnels}. */
+  public void noteTunnels(Map<Integer, Long> groups) {
+    IntSet known = IntOpenHashSet.toSet(datapaths().mapToInt(Switch::tunnelIp));
+    groups.forEach(
+        (ip, group) -> {
+          if (!known.contains((int) ip)
+              && historyBegan != 0
+              && (group == NamedTunnels.ANOTHER_CLUSTER
+                  || histories.all().stream()
+                      .anyMatch(start -> start.after() < group && group < start.group()))) {
+            numbers.unknown.named(ip);
+          }
+        });
   }
 
   /** Those of the keys that belong to a switch or a tombstone. */

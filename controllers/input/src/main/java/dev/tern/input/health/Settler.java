@@ -3,7 +3,6 @@ package dev.tern.input.health;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.Problem;
-import dev.tern.confirm.Installs;
 import dev.tern.confirm.tier.Settled;
 import dev.tern.input.replica.Configuration;
 import java.util.List;
@@ -24,10 +23,6 @@ public final class Settler {
       CompletableFuture.completedFuture(new Settled(0, List.of()));
   private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
   private volatile Command.@Nullable Settle recorded;
-
-  public Settler(Installs installs, Configuration configuration, BooleanSupplier outOfTouch) {
-    this(installs::settled, configuration, outOfTouch);
-  }
 
   /** The source answers each question once, with what the chassis controllers have reported. */
   public Settler(

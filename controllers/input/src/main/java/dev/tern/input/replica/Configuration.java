@@ -84,6 +84,10 @@ public final class Configuration {
     return machine.historyBegan();
   }
 
+  public List<Integer> unknownSwitches() {
+    return machine.unknownSwitches();
+  }
+
   public GroupTimes groupTimes() {
     return machine.groupTimes();
   }

@@ -1,6 +1,7 @@
 package dev.tern.input.status;
 
 import dev.tern.input.status.StatusRoutes.Node;
+import dev.tern.model.Addresses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,16 @@ import java.util.stream.Collectors;
 /** What an operator should do about the controllers that do not serve. */
 final class OperatorAdvice {
   private OperatorAdvice() {}
+
+  static Optional<String> onUnknownSwitches(List<Integer> tunnelIps) {
+    return tunnelIps.stream()
+        .limit(10)
+        .map(Addresses::ip)
+        .reduce((some, next) -> some + " " + next)
+        .map(
+            "No outside address is allocated, since lost rules named tunnel addresses that no switch has: %s. Register each such switch, or stop it and run 'tern forget ADDRESS'."
+                ::formatted);
+  }
 
   /**
    * @param replaced the lower layers of the cluster file lack a shard, and another tier does the

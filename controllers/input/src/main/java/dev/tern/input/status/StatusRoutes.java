@@ -257,6 +257,7 @@ public record StatusRoutes(
         new ArrayList<>(
             OperatorAdvice.on(nodes, outage, lacksShard, replaced, monitor.unwitnessed()));
     advice.addAll(OperatorAdvice.onDisks(spread));
+    OperatorAdvice.onUnknownSwitches(configuration.unknownSwitches()).ifPresent(advice::add);
     OperatorAdvice.onZones(spread, survival).ifPresent(advice::add);
     return new Status(
         name,

@@ -37,7 +37,10 @@ public final class Frames {
   /** Input: an {@link Adoption}. */
   public static final int ASK_ADOPTION = 11;
 
-  /** Chassis: an {@link Adoption}, with the rules that it would add and remove. */
+  /**
+   * Chassis: an {@link Adoption}, with the rules that it would add and remove; or {@link
+   * NamedTunnels}.
+   */
   public static final int ADOPTION = 12;
 
   /** Input: asks for one back. Chassis: every word on seats until the question has been sent. */

@@ -3,12 +3,14 @@ package dev.tern.confirm.tier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.NamedTunnels;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -33,6 +35,9 @@ public final class AdoptionQuestions {
     }
   }
 
+  /** See {@link NamedTunnels}. Any thread may use it. */
+  public final Map<Integer, Long> tunnels = new ConcurrentHashMap<>();
+
   final List<ChassisLink> links = new ArrayList<>();
   private final List<Inquiry> inquiries = new ArrayList<>();
   private final LongSupplier clock;
@@ -51,6 +56,9 @@ public final class AdoptionQuestions {
   void read(ByteBuf frame) {
     Adoption answered = Adoption.read(frame);
     var effect = Adoption.Effect.read(frame);
+    if (answered.switchKey() == NamedTunnels.NO_SWITCH) {
+      effect.tunnelIps().forEach(ip -> tunnels.merge(ip, answered.group(), Math::max));
+    }
     for (Inquiry inquiry : inquiries) {
       Adoption asked = inquiry.open.get(answered.switchKey());
       if (asked != null && asked.from() == answered.from() && asked.group() <= answered.group()) {

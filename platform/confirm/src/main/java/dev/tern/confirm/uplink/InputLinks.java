@@ -9,6 +9,7 @@ import dev.tern.confirm.report.Adoption;
 import dev.tern.confirm.report.Frames;
 import dev.tern.confirm.report.HistoryStamp;
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.NamedTunnels;
 import dev.tern.confirm.report.Progress;
 import dev.tern.confirm.report.ReportDemand;
 import dev.tern.confirm.report.ReportWriter;
@@ -94,6 +95,10 @@ public final class InputLinks {
   private final int rulesVersion;
   private final SequencedMap<Integer, Reporter> reporters = new LinkedHashMap<>();
   private final List<ToInput> open = new ArrayList<>();
+
+  /** By address, the highest group of the {@link NamedTunnels} so far. */
+  private final Map<Integer, Long> tunnels = new HashMap<>();
+
   private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
   private final Map<Integer, SeatReport> seats = new LinkedHashMap<>();
   private final Map<HistoryStamp, StampQuestion> uncleared = new LinkedHashMap<>();
@@ -198,6 +203,18 @@ public final class InputLinks {
     }
     open.forEach(input -> input.seatsOwed.add(switchKey));
     return true;
+  }
+
+  /** Tells every input controller what is news of it, and all again on each later link. */
+  public void tell(NamedTunnels named) {
+    List<Integer> news =
+        named.addresses().stream()
+            .filter(ip -> tunnels.getOrDefault(ip, -1L) < named.group())
+            .toList();
+    news.forEach(ip -> tunnels.put(ip, named.group()));
+    if (!news.isEmpty()) {
+      open.forEach(input -> input.tell(new NamedTunnels(named.group(), news)));
+    }
   }
 
   /** Tells every input controller that has asked such a question. One that misses it asks again. */
@@ -360,10 +377,15 @@ public final class InputLinks {
       if (reporters.isEmpty()) {
         nameShards();
       }
+      tunnels.forEach((ip, group) -> tell(new NamedTunnels(group, List.of(ip))));
       seatsOwed.addAll(seats.keySet());
       open.add(this);
       writable();
       ask();
+    }
+
+    void tell(NamedTunnels named) {
+      Wire.send(link, Frames.ADOPTION, named::write);
     }
 
     void nameShards() {
