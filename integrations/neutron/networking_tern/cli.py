@@ -19,6 +19,7 @@ def _add_commands(commands: Any) -> None:
     repair.add_argument('--delete', action='store_true', help='Also delete what Neutron no longer has, however much.')
     commands.add_parser('check', help='List what would not work on Tern, while another backend still serves. '
                                       'Exits with 1 if there is any.')
+    commands.add_parser('ovn-diff', help='On the way back, list what OVN has yet to learn. Exits with 1 if any.')
     announce = commands.add_parser('announcements', help="Print the frames that tell guests their routers' new MAC, "
                                                          'for tern-attach --announce.')
     announce.add_argument('--to', choices=['tern', 'ovn'], required=True, help='The backend that takes over.')
@@ -41,6 +42,17 @@ def _check(_: Any) -> int:
         found = list(obstacles.find(db.connection))
     print('\n'.join(found) or 'Nothing stands in the way.')
     return 1 if found else 0
+
+
+def _compare_with_ovn(_: Any) -> int:
+    """By OVN's own record of the revision that it has of each resource."""
+    with snapshot.transaction() as db:
+        behind = db.query(
+            'SELECT o.resource_type, o.resource_uuid FROM ovn_revision_numbers o LEFT JOIN standardattributes s '
+            'ON s.id = o.standard_attr_id WHERE NOT o.revision_number <=> s.revision_number ORDER BY 1, 2')
+    for kind, name in behind:
+        print(f'{kind} {name}: OVN has an older state')
+    return 1 if behind else 0
 
 
 def _announce(command: Any) -> int:
@@ -68,7 +80,8 @@ def main() -> int:
     try:
         config.load(sys.argv[1:])
         command = cfg.CONF.command
-        return {'check': _check, 'announcements': _announce}.get(command.name, _compare)(command)
+        verbs = {'check': _check, 'ovn-diff': _compare_with_ovn, 'announcements': _announce}
+        return verbs.get(command.name, _compare)(command)
     except (cfg.Error, db_exception.DBError, db_exception.CantStartEngineError, OSError, Refused, Unavailable) as error:
         print(f'neutron-tern: {error}', file=sys.stderr)
         return 2

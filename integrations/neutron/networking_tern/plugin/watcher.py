@@ -3,6 +3,7 @@ import threading
 import time
 
 from neutron_lib import context
+from neutron_lib.api.definitions import portbindings
 from neutron_lib.plugins import directory
 from oslo_config import cfg
 from oslo_log import log
@@ -15,6 +16,7 @@ from networking_tern.db.marks import Mark, Stage
 from networking_tern.model import Fields, Key
 from networking_tern.plugin import agents, datapaths, gateways, status
 from networking_tern.sync import sweep
+from networking_tern.translate import virtual_ports
 
 LOG = log.getLogger(__name__)
 
@@ -99,13 +101,19 @@ class Watcher:
 
 
 def _finish_bindings() -> None:
-    """Neutron saves a port's host, and binds it in a second transaction. A crash may have come between the two."""
+    """Neutron saves a port's host, and binds it in a second transaction. A crash may have come between the two,
+    and what made a binding fail may have been mended. But OVN leaves the host of a virtual IP's holder in its port."""
     with snapshot.transaction() as db:
         halfway = db.column(
-            "SELECT port_id FROM ml2_port_bindings WHERE vif_type = 'unbound' AND host != '' AND port_id NOT IN "
-            "(SELECT port_id FROM ml2_port_bindings WHERE status = 'INACTIVE')")  # A migration is Nova's to finish.
+            "SELECT port_id FROM ml2_port_bindings WHERE vif_type IN ('unbound', 'binding_failed') AND host != '' "
+            # A migration is Nova's to finish.
+            "AND port_id NOT IN (SELECT port_id FROM ml2_port_bindings WHERE status = 'INACTIVE')")
+        virtual = {port for port in halfway if virtual_ports.is_one(db, port)}
     for port in halfway:
-        directory.get_plugin().get_bound_port_context(context.get_admin_context(), port)
+        if port in virtual:
+            directory.get_plugin().update_port(context.get_admin_context(), port, {'port': {portbindings.HOST_ID: ''}})
+        else:
+            directory.get_plugin().get_bound_port_context(context.get_admin_context(), port)
 
 
 def _mark_edits(ops: list[Fields]) -> bool:

@@ -21,10 +21,17 @@ class Pair:
     labelled: bool = True
     # A port's address pairs, without those that its ranges imply.
     listed_pairs: list[Fields] = dataclasses.field(default_factory=list)
+    # For a stray copy of a group or router that Neutron still has, what it is while Tern's resources still use it.
+    while_used: Fields | None = None
 
     @property
     def stray(self) -> bool:
         return self.held is not None and self.wanted is None and not self.problem
+
+    @property
+    def lost(self) -> bool:
+        """Whether it is a stray that Neutron's database may have lost."""
+        return self.stray and self.while_used is None
 
     @property
     def agrees(self) -> bool:
@@ -63,14 +70,14 @@ def compare(db: Snapshot, project: str, keys: Iterable[Key],
             if key not in asked and pair.wanted and pair.held and not pair.held.get(model.BROADCAST):
                 pair.wanted.pop(model.BROADCAST, None)  # That rewrites all its ports, so no port's change tries it.
             needed.update(model.references(pair.wanted or {}))
-            named.update(model.references(pair.held or {}))
+            named.update(model.references(pair.held or {}), model.references(pair.while_used or {}))
         due = (needed | named) - pairs.keys()
     return pairs
 
 
 def spare_strays(db: Snapshot, project: str, pairs: dict[Key, Pair]) -> None:
     """Leaves alone each stray that no mark accounts for, since Neutron's database may have lost it."""
-    strays = {key for key, pair in pairs.items() if pair.stray}
+    strays = {key for key, pair in pairs.items() if pair.lost}
     if not strays:
         return
     pending = [mark.key for owner in (project, marks.ANY_PROJECT) for mark in marks.oldest(db, Stage.SEND, owner)
@@ -83,17 +90,22 @@ def spare_strays(db: Snapshot, project: str, pairs: dict[Key, Pair]) -> None:
     deleted = {mark.key for mark in marks.oldest(db, Stage.DELETED, marks.ANY_PROJECT)}
     stand_ins = {Key(model.ROUTER, key.name) for key in pairs if key.kind == model.SUBNET
                  and (key in changed or key not in strays)}
-    strays -= changed | {key for key in named & strays if key.kind in scope.COPIED
-                         and (key in deleted or key in stand_ins or not scope.is_gone(db, key))}
+    strays -= changed | (named & (deleted | stand_ins))
     for key in strays - {mark.key for mark in marks.oldest(db, Stage.REFUSED, project)}:
         pairs[key].held = None
 
 
-def _pair(db: Snapshot, key: Key, belongs: bool, held: Fields | None) -> Pair:
+def _translated(db: Snapshot, key: Key, held: Fields | None) -> Pair:
     try:
-        pair = Pair(translate.fields(db, key), held, translate.fault(db, key)) if belongs else Pair(None, held)
+        return Pair(translate.fields(db, key), held, translate.fault(db, key))
     except Unsupported as problem:
-        pair = Pair(problem.remainder, held, str(problem))
+        return Pair(problem.remainder, held, str(problem))
+
+
+def _pair(db: Snapshot, key: Key, belongs: bool, held: Fields | None) -> Pair:
+    pair = _translated(db, key, held) if belongs else Pair(None, held)
+    if pair.stray and key.kind in scope.COPIED and not scope.is_gone(db, key):
+        pair.while_used = _translated(db, key, held).wanted or {}
     if key.kind == model.PORT and pair.wanted:  # Not in the translation, where a request would lock the whole subnet.
         pair.listed_pairs = pair.wanted['allowed_address_pairs']
         pair.wanted['allowed_address_pairs'] = pair.listed_pairs + pair_ranges.implied(db, key.name, pair.wanted)

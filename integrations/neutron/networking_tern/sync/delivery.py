@@ -33,6 +33,9 @@ def spread(db: snapshot.Snapshot) -> None:
     shared = marks.oldest(db, Stage.SEND, marks.ANY_PROJECT, MAX_KEYS)
     keys = {key for marked in {mark.key for mark in shared} for key in scope.meant_by(db, marked)}
     marks.add(db, (Mark(Stage.SEND, project, key) for key in keys for project in scope.holders(db, key)))
+    # A tenant keeps a copy that Neutron does not know of, if Tern would not delete it.
+    marks.add(db, (Mark(Stage.SEND, mark.project, mark.key) for mark in marks.oldest(db, Stage.REFUSED)
+                   if mark.key in keys and mark.key.kind in scope.COPIED))
     marks.add(db, (Mark(Stage.DELETED, marks.ANY_PROJECT, key) for key in keys if scope.is_gone(db, key)))
     marks.remove(db, shared)
 

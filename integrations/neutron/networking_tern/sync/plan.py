@@ -29,6 +29,9 @@ def _steps(kind: str, pair: Pair) -> Iterator[Step]:
         yield Step('put', {**wanted, 'ip6': None, 'allowed_address_pairs': pairs})
     if pair.stray or (held and kind in (model.FLOATING_IP, model.BALANCER)):
         yield Step('delete', {})
+    if pair.while_used:
+        wanted = pair.while_used
+        yield Step('put', wanted)
 
     def kept(field: str) -> Fields:
         return {field: [item for item in wanted.get(field, ()) if item in held.get(field, ())]}

@@ -29,7 +29,7 @@ class Sweep:
 
     @property
     def strays(self) -> int:
-        return sum(difference.pair.stray for difference in self.differences)
+        return sum(difference.pair.lost for difference in self.differences)
 
     def is_suspect(self, max_strays: int) -> bool:
         """Whether it looks as if Neutron had lost its data."""
@@ -40,7 +40,7 @@ class Sweep:
             known = {(mark.project, mark.key) for mark in marks.oldest(db, Stage.REFUSED)}
             marks.add(db, (Mark(Stage.SEND, project, key, '' if delete else marks.SPARING)
                            for project, key, pair in self.differences
-                           if (delete or not pair.stray) and (project, key) not in known))
+                           if (delete or not pair.lost) and (project, key) not in known))
             marks.forget_deletions(db)
 
 

@@ -1,12 +1,12 @@
 """What a cloud has that would not work on Tern. It needs neither Tern nor the driver's tables."""
 from typing import Any, Callable, Iterable, Iterator, NamedTuple
 
-from networking_tern import model, translate
+from networking_tern import config, model, translate
 from networking_tern.db import virtual_ips
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key, Unsupported, require
 from networking_tern.plugin import compatibility
-from networking_tern.translate import admission, ports, segments, services
+from networking_tern.translate import addresses, admission, ipv6, ports, segments, services
 
 _TRANSLATED = {model.NETWORK: 'networks', model.EXTERNAL_NETWORK: 'networks', model.SUBNET: 'subnets',
                model.ROUTER: 'routers', model.GROUP: 'securitygroups', model.PORT: 'ports',
@@ -100,6 +100,8 @@ def _reasons(db: Snapshot, key: Key) -> Iterator[str]:
     checks: list[Callable[[], str | None]] = [lambda: admission.check(db, key), lambda: translate.fault(db, key)]
     if key.kind == model.NETWORK:
         checks += [lambda: admission.check_use(db, key.name), lambda: _check_movable(db, key.name)]
+    if key.kind == model.SUBNET:
+        checks += [lambda: _check_ipv6_goes_on(db, db.row('subnets', id=key.name))]
     if key.kind == model.PORT:
         checks += [lambda: services.check_name(db, key.name), lambda: admission.check_ipv6(db, {key.name}),
                    lambda: admission.check_gateway_pairs(db, {key.name})]
@@ -113,6 +115,20 @@ def _reasons(db: Snapshot, key: Key) -> Iterator[str]:
 def _check_movable(db: Snapshot, network_id: str) -> None:
     require(not segments.physical(db, network_id) or not segments.is_for_guests(db, network_id),
             'a flat or vlan network must be external and have no guests, since the move gives only gateways uplinks')
+
+
+def _check_ipv6_goes_on(db: Snapshot, row: Row) -> None:
+    """Tern refuses none of these, since each is a step on the way to a subnet that works."""
+    if row.ip_version != 6 or segments.is_external(db, row.network_id):
+        return
+    attached = ipv6.routers_at(db, row)
+    require(all(ipv6.routers_at(db, four) == attached for four in ipv6.subnets(db, row.network_id, 4)),
+            "Tern routes both of a network's families or neither; add its IPv4 and IPv6 subnets to one router")
+    if any(router.gw_port_id and ports.fixed(db, router.gw_port_id, 6)
+           for router in db.rows_of('routers', 'id', attached)):
+        require(any(map(addresses.prefix(row.cidr).overlaps, map(addresses.prefix, config.pools6()))),
+                "its way out by its router's IPv6 address would end; route its range by [tern] pools6, "
+                "or take that address off the router's gateway")
 
 
 def _with_remedy(reason: str) -> str:

@@ -32,6 +32,8 @@ def fault(db: Snapshot, key: Key) -> str:
         return uplinks.fault(db, key.name)
     if key.kind == model.BALANCER:
         return forwardings.fault(db, key.name)
+    if key.kind == model.PORT:
+        return ports.fault(db, key.name)
     row = db.row('subnets', id=key.name) if key.kind == model.SUBNET else None
     if row and not ipv6.subnets(db, row.network_id, 4):
         return 'a network with only IPv6 can have no guest and no router; add an IPv4 subnet'

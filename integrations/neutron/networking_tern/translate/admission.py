@@ -1,4 +1,6 @@
 """Judges a request by the state that it is about to commit."""
+from neutron_lib import constants
+
 from networking_tern import model, translate
 from networking_tern.db import virtual_ips
 from networking_tern.db.snapshot import Snapshot
@@ -10,6 +12,11 @@ def check(db: Snapshot, key: Key) -> None:
     """Raises Unsupported."""
     if key.kind == model.QOS_POLICY:
         policies.limits(db, key.name)
+    elif key.kind == model.ADDRESS_GROUP:  # Another project's group may go to ERROR, but cannot stop its owner.
+        owners = {row.project_id for row in db.rows('address_groups', id=key.name)}
+        for group in scope.meant_by(db, key):
+            if db.row('securitygroups', id=group.name).project_id in owners:
+                _check_resource(db, group)
     elif key.kind != model.NETWORK_PORTS:
         for resource in scope.meant_by(db, key):
             _check_resource(db, resource)
@@ -22,6 +29,8 @@ def check_use(db: Snapshot, network_id: str) -> None:
     require(not (external and shared) or segments.physical(db, network_id),
             'an external network cannot be shared unless it is flat or vlan, since guests cannot be on it; '
             'routers and floating IPs need no sharing')
+    require(not external or not any(port.device_owner in constants.ROUTER_INTERFACE_OWNERS
+                                    for port in db.rows('ports', network_id=network_id)), routers.NO_INTERFACE_OUTSIDE)
     if (shared or not external) and segments.physical(db, network_id):
         require(all(row.port_security_enabled for row in db.rows('networksecuritybindings', network_id=network_id)),
                 ports.NO_PORT_SECURITY)

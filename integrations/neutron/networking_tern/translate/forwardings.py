@@ -3,12 +3,14 @@
 A balancer needs an address on its members' network, and Neutron allocates all addresses. So a floating IP with
 forwardings gets a port there, its door, and leads to that.
 """
+import ipaddress
 import uuid
 
 from neutron_lib import constants
 
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, require, require_at_most
+from networking_tern.translate import virtual_ports
 
 # Neutron deletes such a port with its subnet, and OVN leaves it alone.
 DOOR_OWNER = constants.DEVICE_OWNER_AGENT_GW
@@ -40,13 +42,29 @@ def balancer(db: Snapshot, name: str) -> Fields | None:
 
 def fault(db: Snapshot, name: str) -> str:
     row = db.row('portforwardings', id=name)
-    if not row or any(binding.host for binding in db.rows('ml2_port_bindings', port_id=row.internal_neutron_port_id)):
+    if not row:
         return ''
-    listers = db.query(
-        'SELECT 1 FROM allowedaddresspairs p JOIN ports o ON o.id = p.port_id WHERE o.network_id = :network '
-        'AND p.ip_address IN (:ip, :cidr)', network=db.row('ports', id=row.internal_neutron_port_id).network_id,
-        ip=row.internal_ip_address, cidr=row.internal_ip_address + '/32')
-    return 'it cannot lead to a virtual IP; give that a floating IP of its own' if listers else ''
+    if virtual_ports.may_be_one(db, row.internal_neutron_port_id):
+        return 'it cannot lead to a virtual IP; bind a guest to its port, or give that a floating IP of its own'
+    subnets = (address.subnet_id for address in _targets(db, row.floatingip_id))
+    if not door(db, row.floatingip_id) and all(_is_full(db, subnet) for subnet in subnets):
+        return "it needs one more address of its guest's subnet, which has none left; free one"
+    return ''
+
+
+def _is_full(db: Snapshot, subnet: str) -> bool:
+    taken = [ipaddress.IPv4Address(row.ip_address) for row in db.rows('ipallocations', subnet_id=subnet)]
+    pools = [(ipaddress.IPv4Address(row.first_ip), ipaddress.IPv4Address(row.last_ip))
+             for row in db.rows('ipallocationpools', subnet_id=subnet)]
+    return all(sum(first <= address <= last for address in taken) > int(last) - int(first) for first, last in pools)
+
+
+def beside(db: Snapshot, networks: set[str]) -> list[str]:
+    """Those that lead to an unbound port of these networks, which another's pairs may make a virtual IP."""
+    return db.column(
+        'SELECT f.id FROM portforwardings f JOIN ports p ON p.id = f.internal_neutron_port_id '
+        "JOIN ml2_port_bindings b ON b.port_id = p.id WHERE b.vif_type = 'unbound' AND p.network_id IN :keys",
+        keys=sorted(networks)) if networks else []
 
 
 def of(db: Snapshot, floating_ip: str) -> list[Row]:

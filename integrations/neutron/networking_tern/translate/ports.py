@@ -6,7 +6,7 @@ import netaddr
 
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import ANTI_SPOOFING, Fields, require, require_at_most
-from networking_tern.translate import addresses, forwardings, ipv6, policies, segments, services
+from networking_tern.translate import addresses, forwardings, ipv6, policies, segments, services, uplinks
 
 _RESERVED_MACS = ('00:00:00:00:00:00', '02:74:72', '0e:74', '0e:8')
 MOST_PAIRS = 10
@@ -51,9 +51,16 @@ def port(db: Snapshot, name: str) -> Fields | None:
     ip6 = {'ip6': each.ip_address for each in fixed(db, name, 6) if dual}
     return {'subnet': address.subnet_id, 'ip': address.ip_address, 'mac': _mac(row.mac_address), **ip6,
             'security_groups': groups, **_security(db, name), 'allowed_address_pairs': _pairs(db, row, dual),
-            'enabled': is_enabled(db, name),
+            'enabled': is_enabled(db, name) and not uplinks.would_untag(db, row.network_id, switch),
             'iface_id': name, 'switch': switch, 'migrating_to': destination, 'limits': policies.of_port(db, row),
             **services.of_port(db, row, address.ip_address)}
+
+
+def fault(db: Snapshot, name: str) -> str:
+    row = db.row('ports', id=name)
+    if row and is_guests(row) and uplinks.would_untag(db, row.network_id, placement(db, name)[0]):
+        return f"it is disabled, since its host's uplink/{row.network_id} would send its frames untagged"
+    return ''
 
 
 def _security(db: Snapshot, name: str) -> Fields:

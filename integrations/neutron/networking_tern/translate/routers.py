@@ -1,9 +1,10 @@
 """Routers and floating IPs."""
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported, require
-from networking_tern.translate import addresses, forwardings, ipv6, networks, ports, uplinks
+from networking_tern.translate import addresses, forwardings, ipv6, networks, ports, segments, uplinks
 
 BARE: Fields = {'routes': [], 'external_network': None, 'external_ip': None}
+NO_INTERFACE_OUTSIDE = 'a router cannot have an interface on an external network; make that its gateway instead'
 
 
 def interfaces(db: Snapshot, name: str) -> list[Row]:
@@ -32,6 +33,7 @@ def router(db: Snapshot, name: str) -> Fields | None:
         require(address.ip_address == db.row('subnets', id=address.subnet_id).gateway_ip,
                 f"an interface must have its subnet's gateway address, and {address.ip_address} is not that",
                 working or BARE)
+        require(not segments.is_external(db, address.network_id), NO_INTERFACE_OUTSIDE, working or BARE)
     return working
 
 

@@ -96,11 +96,13 @@ def reached_by(db: Snapshot, marked: Iterable[Key]) -> set[Key]:
 
 
 def range_listers(db: Snapshot, keys: set[Key]) -> set[Key]:
-    """The ports that may get or lose a virtual IP of their ranges when these have changed."""
+    """The ports that may get or lose a virtual IP of their ranges when these have changed, and the forwardings that
+    may lead to one."""
     changed = [key.name for key in keys if key.kind == model.PORT]
     around = [port.network_id for port in db.rows_of('ports', 'id', changed)]
     around += [key.name for key in keys if key.kind == model.PAIR_RANGES]
-    return {Key(model.PORT, name) for name in pair_ranges.affected(db, around, changed)}
+    return ({Key(model.PORT, name) for name in pair_ranges.affected(db, around, changed)}
+            | {Key(model.BALANCER, name) for name in forwardings.beside(db, set(around))})
 
 
 def roots(db: Snapshot, project: str) -> set[Key]:

@@ -51,8 +51,20 @@ def switches(db: Snapshot, network_id: str) -> list[str]:
     return _fit(db, network_id) or [switch for switch in uplinks if not uplinks[switch].linked] or list(uplinks)
 
 
+def need_tag(db: Snapshot, network_id: str) -> bool:
+    """Whether the uplinks must add the network's tag, since Tern does not."""
+    return bool(vlan(db, network_id)) and not are_shared(db, network_id)
+
+
 def is_barred(db: Snapshot, network_id: str) -> bool:
-    return bool(vlan(db, network_id)) and not are_shared(db, network_id) and not _fit(db, network_id)
+    return need_tag(db, network_id) and not _fit(db, network_id)
+
+
+def would_untag(db: Snapshot, network_id: str, switch: str | None) -> bool:
+    """Whether a guest's frames would leave that switch without their VLAN's tag."""
+    return bool(switch and vlan(db, network_id)) and any(
+        row.switch.decode() == switch and row.linked and not row.tagged and not row.shared
+        for row in db.rows('tern_uplinks', network_id=network_id))
 
 
 def leads_outside(db: Snapshot, network_id: str) -> bool:
@@ -74,7 +86,7 @@ def fault(db: Snapshot, network_id: str) -> str:
 
 
 def _fit(db: Snapshot, network_id: str) -> list[str]:
-    needs_tag = vlan(db, network_id) and not are_shared(db, network_id)
+    needs_tag = need_tag(db, network_id)
     return [switch for switch, uplink in of(db, network_id).items() if uplink.tagged or not needs_tag]
 
 

@@ -28,6 +28,12 @@ def connect(tern, host):
         f'the uplink of {host} is heard')
 
 
+def say_tagged(host, label, word):
+    name = hypervisors.on(host, 'ovs-vsctl', '--bare', '--columns=name', 'find', 'interface',
+                          f'external_ids:iface-id={label}').stdout.strip()
+    hypervisors.on(host, 'ovs-vsctl', 'set', 'interface', name, f'external_ids:tern-tagged={word}')
+
+
 def machine(vlan, *addresses):
     """On the flat network if the VLAN is None."""
     made = Machine('hv-2')

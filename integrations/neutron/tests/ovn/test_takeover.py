@@ -12,7 +12,7 @@ from tests.cloud.stack import OUTSIDE
 from tests.nova.stack import Instance, InstancePings, NovaTest
 from tests.ovn.stack import OVN_CONF, START_CONTROLLER, STOP_CONTROLLER, TERN_CONF, OvnStack
 
-CHECK, UPLINK, TABLES, COMPARE, TO_TERN, SYNC, TO_OVN = re.findall(
+CHECK, UPLINK, TABLES, COMPARE, TO_TERN, SYNC, COMPARE_WITH_OVN, TO_OVN = re.findall(
     r'```sh\n(.*?)```', (DRIVER / '../../docs/from-ovn.md').read_text(), re.DOTALL)
 LONGEST_GAP = 10
 
@@ -148,6 +148,7 @@ class TakeoverTest(NovaTest):
         self.neutron.kill()
         on_server(SYNC)
         self.stack.start_neutron_with(OVN_CONF)
+        until(lambda: not on_server(COMPARE_WITH_OVN, check=False).returncode, 'OVN has everything')
         on_all_hosts(TO_OVN)
 
     def assert_moves_gently(self, where, move, session):

@@ -120,3 +120,20 @@ class ForwardingTest(CloudTest):
         self.addCleanup(self.project.delete, 'port', virtual)
         self.project.await_status('floatingip', self.floating, 'ERROR')
         self.assertIn('cannot lead to a virtual IP', self.neutron.command('diff').stdout)
+
+    def test_so_is_one_to_an_address_that_a_later_port_may_claim(self):
+        virtual = self.project.port(self.subnet)
+        self.forward(virtual, external_port=1, internal_port=1)
+        self.addCleanup(self.project.delete, 'port', virtual)
+        for fields in {'allowed_address_pairs': [{'ip_address': '10.0.0.0/24'}]}, {'port_security_enabled': False}:
+            self.project.await_status('floatingip', self.floating, 'ACTIVE')
+            holder = self.project.port(self.subnet, **fields)
+            self.project.await_status('floatingip', self.floating, 'ERROR')
+            self.project.delete('port', holder)
+
+    def test_and_one_whose_subnet_has_no_address_for_its_door(self):
+        port = self.project.port(self.project.subnet('10.0.1.0/30', self.router), 'hv-0')
+        self.forward(port, external_port=1, internal_port=1)
+        self.addCleanup(self.project.delete, 'port', port)
+        self.project.await_status('floatingip', self.floating, 'ERROR')
+        self.assertIn('has none left', self.neutron.command('diff').stdout)

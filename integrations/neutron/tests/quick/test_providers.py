@@ -1,10 +1,11 @@
 """Guests on flat and VLAN networks."""
 import json
+import time
 import uuid
 
-from tests.cloud import database, rack
+from tests.cloud import database, hypervisors, rack
 from tests.cloud.api import PORT, Project, Rejected, ip_of
-from tests.cloud.machines import Guest
+from tests.cloud.machines import Guest, Machine
 from tests.cloud.processes import FOLDER, until
 from tests.cloud.stack import CloudTest, NeutronServer, await_delivery
 
@@ -109,6 +110,75 @@ class ProviderTest(CloudTest):
         self.assertIn(f"port {port['id']} on hv-0, since it has no interface with a link that is labelled uplink/rack",
                       (FOLDER / f'neutron-{PORT}.log').read_text())
         self.assertEqual('ovs', self.project.update('port', port, **{'binding:host_id': 'hv-1'})['binding:vif_type'])
+
+    def test_a_running_guest_stays_bound_while_its_host_lacks_the_uplink(self):
+        subnet = self.segment(109)
+        port = self.guest(self.project, subnet, 'hv-1').port
+        self.project.await_status('port', port, 'ACTIVE')
+        hypervisors.on('hv-2', 'ip', 'link', 'set', 'to-hv-1', 'down')
+        try:
+            until(lambda: not self.uplinks_of('hv-1'), 'the link is heard to be down')
+            moving = self.project.update('port', port, **{'binding:profile': {'migrating_to': 'hv-2'}})
+            new = self.project.port(subnet, 'hv-1')
+        finally:
+            hypervisors.on('hv-2', 'ip', 'link', 'set', 'to-hv-1', 'up')
+            until(lambda: self.uplinks_of('hv-1'), 'the link is heard again')
+        self.assertEqual(('ovs', 'binding_failed'), (moving['binding:vif_type'], new['binding:vif_type']))
+        self.neutron.kill()
+        self.neutron.start()
+        until(lambda: self.tern.get(self.project, 'ports', new).get('switch') == 'hv-1', 'a sweep binds the other')
+
+    def uplinks_of(self, host):
+        return [each for item in self.tern.call('GET', f'datapaths?switch={host}&physical_networks=rack')['items']
+                for each in item['physical_networks'] if each['name'] == 'rack']
+
+    def test_a_plain_uplink_with_the_networks_id_takes_no_guest_off_its_vlan(self):
+        subnet = self.segment(110, **{'router:external': True})
+        self.machine(110, ROUTER + '/24')
+        guest = self.guest(self.project, subnet, 'hv-2')
+        guest.await_answer(ROUTER)
+        native = Machine('hv-2')
+        self.addCleanup(native.destroy)
+        native.plug('uplink/' + subnet['network_id'])
+        until(lambda: len(self.uplinks_of('hv-2')) < sum(len(item['physical_networks']) for item in self.tern.call(
+            'GET', 'datapaths?switch=hv-2&physical_networks=rack')['items']), 'the uplink is heard')
+        end = time.monotonic() + 6  # The driver asks every 2 s.
+        while time.monotonic() < end:
+            self.assertEqual(110, self.external(subnet).get('vlan'))
+        guest.await_answer(ROUTER)
+        self.project.delete('port', guest.port)
+        self.project.delete('network', {'id': subnet['network_id']})
+
+    def test_a_guest_is_disabled_while_its_hosts_own_uplink_does_not_tag(self):
+        subnet = self.segment(112, **{'router:external': True})
+        label = 'uplink/' + subnet['network_id']
+        for host in 'hv-1', 'hv-2':
+            wire = Machine(host)
+            self.addCleanup(wire.destroy)
+            wire.plug(label)
+            rack.say_tagged(host, label, 'true')
+        until(lambda: 'vlan' not in (self.external(subnet) or {'vlan': 112}), 'it uses its own uplinks')
+        until(lambda: self.project.update('port', port := self.project.port(subnet), **{'binding:host_id': 'hv-1'})
+              ['binding:vif_type'] == 'ovs' or self.project.delete('port', port), 'a port binds')
+        port, = self.project.call('GET', f"ports?network_id={subnet['network_id']}")
+        for word, enabled in ('false', False), ('true', True):
+            rack.say_tagged('hv-1', label, word)
+            until(lambda: self.tern.get(self.project, 'ports', port).get('enabled') is enabled, f'enabled is {enabled}')
+            self.project.await_status('port', port, 'DOWN' if enabled else 'ERROR')
+        self.project.delete('port', port)
+        self.project.delete('network', {'id': subnet['network_id']})
+
+    def test_no_router_has_an_interface_on_an_external_network(self):
+        subnet, router = self.segment(111), self.project.create('router')
+        network = {'id': subnet['network_id']}
+        self.project.attach(router, subnet_id=subnet['id'])
+        with self.assertRaisesRegex(Rejected, '^400 .*interface on an external network'):
+            self.project.update('network', network, **{'router:external': True})
+        self.project.detach(router, subnet_id=subnet['id'])
+        self.project.update('network', network, **{'router:external': True})
+        with self.assertRaisesRegex(Rejected, '^400 .*interface on an external network'):
+            self.project.attach(router, subnet_id=subnet['id'])
+        self.project.delete('network', network)
 
     def test_sriov_binds_its_own_ports(self):
         server = NeutronServer(self.tern, PORT + 1)

@@ -1,7 +1,7 @@
 """What Neutron says of a way out is true of the gateway's uplink."""
 import time
 
-from tests.cloud import hypervisors
+from tests.cloud import rack
 from tests.cloud.machines import Guest, Machine
 from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest, await_delivery
@@ -31,11 +31,6 @@ class UplinkTest(CloudTest):
         wire.run('ip', 'address', 'add', '192.0.2.1/25', 'dev', 'eth0')
         return wire
 
-    def say_tagged(self, word):
-        name = hypervisors.on('hv-2', 'ovs-vsctl', '--bare', '--columns=name', 'find', 'interface',
-                              f'external_ids:iface-id={self.label}').stdout.strip()
-        hypervisors.on('hv-2', 'ovs-vsctl', 'set', 'interface', name, f'external_ids:tern-tagged={word}')
-
     def statuses(self):
         await_delivery()
         show = self.project.show
@@ -62,9 +57,9 @@ class UplinkTest(CloudTest):
         self.assertEqual('0\n', wire.run('cat', '/sys/class/net/eth0/statistics/rx_packets').stdout)
         self.assertEqual(['ERROR', 'DOWN'], self.statuses())
 
-        self.say_tagged('true')
+        rack.say_tagged('hv-2', self.label, 'true')
         self.guest.await_answer('192.0.2.1')
         until(lambda: self.statuses() == ['ACTIVE', 'ACTIVE'], 'both work')
-        self.say_tagged('false')
+        rack.say_tagged('hv-2', self.label, 'false')
         self.guest.await_silence('192.0.2.1')
         until(lambda: self.statuses() == ['ERROR', 'DOWN'], 'neither works')
