@@ -38,6 +38,7 @@ final class Cloud {
   private final Map<List<Integer>, UniversalRule> compiledEntries = new HashMap<>();
 
   final Map<Integer, SwitchPut> switches = new TreeMap<>();
+  int novelty;
   private int lastKey;
 
   /** Registers the machine under a new key, in place of any record that has its datapath. */
@@ -119,7 +120,7 @@ final class Cloud {
                         .add(
                             compiledEntries.computeIfAbsent(
                                 List.of(key, value, number), _ -> entry(key, number, value)))));
-    return new Plan(new TreeMap<>(switches), tenants);
+    return new Plan(new TreeMap<>(switches), tenants, novelty);
   }
 
   /** Gives a run of the tenant's entries a value, or with 0 takes them away. */

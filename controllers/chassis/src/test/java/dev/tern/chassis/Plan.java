@@ -23,10 +23,12 @@ import java.util.function.IntPredicate;
 /**
  * The universal rules and switches at one group. It is the tests' oracle, and stands in for the
  * logical layer: records are the plain difference between two plans.
+ *
+ * @param novelty a setting to which only the next release gives an effect
  */
-record Plan(Map<Integer, SwitchPut> switches, Map<Integer, Tenant> tenants) {
+record Plan(Map<Integer, SwitchPut> switches, Map<Integer, Tenant> tenants, int novelty) {
   static final int NEXT_RELEASES_TABLE = 99;
-  static final Plan EMPTY = new Plan(Map.of(), Map.of());
+  static final Plan EMPTY = new Plan(Map.of(), Map.of(), 0);
 
   record Tenant(Set<Integer> span, List<UniversalRule> rules) {
     static final Tenant NONE = new Tenant(Set.of(), List.of());
@@ -53,10 +55,12 @@ record Plan(Map<Integer, SwitchPut> switches, Map<Integer, Tenant> tenants) {
         (key, tenant) -> {
           var rules = new ArrayList<>(tenant.rules);
           Match own = Match.ANY.with(MatchField.METADATA, key);
-          rules.add(UniversalRule.shared(key, Rule.of(NEXT_RELEASES_TABLE, 1, own)));
+          rules.add(
+              UniversalRule.shared(
+                  key, Rule.of(NEXT_RELEASES_TABLE, key == 0 ? 1 : 1 + novelty, own)));
           return new Tenant(tenant.span, rules);
         });
-    return new Plan(switches, changed);
+    return new Plan(switches, changed, novelty);
   }
 
   Tenant tenant(int key) {

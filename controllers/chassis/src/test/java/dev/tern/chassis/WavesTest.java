@@ -5,7 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.tier.Pending;
 import dev.tern.confirm.tier.Release;
 import dev.tern.node.map.Rollout;
 import java.util.List;
@@ -99,6 +101,51 @@ class WavesTest {
       assertThat(heard.getLast().holds(key)).isEqualTo(FIRST.contains(key));
       assertThat(heard.getFirst().holds(key)).isEqualTo(!FIRST.contains(key));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOldTierDoesNotVouchForAChangeThatAltersOnlyTheNewRules(boolean done) {
+    firstWave(2);
+    if (done) {
+      bed.order(inFirstWave.done());
+      bed.converge();
+    }
+    List.of("new-0", "new-1").forEach(node -> bed.hosts.get(node).pause());
+    bed.cloud.novelty++;
+    long group = bed.commit();
+    assertThat(bed.waitFor(group, 1, ofSeconds(5)).installed()).isFalse();
+    assertThat(bed.installs.installedThrough()).isLessThan(group);
+    assertThat(bed.ask(bed.installs::settled))
+        .matches(it -> it.group() < group || it.away().own(2));
+
+    bed.hosts.get("chassis-0").kill();
+    assertThat(bed.waitFor(group, 1, ofSeconds(1)).installed()).isFalse();
+    bed.hosts.values().forEach(host -> host.resume());
+    bed.install(group, 1);
+    assertThat(FIRST).allMatch(key -> bed.versionOf(key) == group);
+  }
+
+  @Test
+  void norForOneSwitchOfTheWaveThatHangs() {
+    firstWave(2);
+    bed.machine(2).host().pause();
+    bed.cloud.novelty++;
+    assertThat(bed.waitFor(bed.commit(), 1, ofSeconds(5)).switches())
+        .extracting(LaggingSwitch::key)
+        .containsExactly(2);
+  }
+
+  @Test
+  void aTierThatIsAwayLeavesOnlyItsOwnSwitchesInDoubt() {
+    firstWave(2);
+    List.of("new-0", "new-1").forEach(node -> bed.hosts.get(node).kill());
+    var change = new AwaitedChange(bed.plug(2, 5, 2), 2);
+    bed.world.run(ofSeconds(4));
+    Pending left = bed.ask(answer -> bed.installs.askButForAbsent(change, answer));
+    assertThat(left.switches()).isEmpty();
+    assertThat(bed.cloud.liveSwitches().stream().filter(left::undecided))
+        .containsExactlyInAnyOrderElementsOf(FIRST);
   }
 
   @Test

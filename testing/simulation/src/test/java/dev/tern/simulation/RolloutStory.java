@@ -284,7 +284,9 @@ final class RolloutStory {
   private void newTierFails() {
     TwoTiers.Tier fresh = cluster.fresh;
     switch (random.nextInt(4)) {
-      case 0 -> cut(fresh.logical(), TwoTiers.MEMBERS);
+      case 0 -> // A tier that can only listen would go on installing.
+          TwoTiers.MEMBERS.forEach(
+              from -> fresh.logical().forEach(to -> world.cutOneWay(from, to)));
       case 1 -> fresh.chassis().forEach(it -> world.cut(it, SimulatedCluster.SWITCH_HOST));
       case 2 -> killOrPause(fresh.logical());
       default -> killOrPause(fresh.chassis());

@@ -171,7 +171,7 @@ public final class InstallWaits {
     if (held.undecided().isEmpty()) {
       return completedFuture(true);
     }
-    var shards = new Pending(List.of(), held.undecided());
+    var shards = held.onlyShards();
     return completedFuture(held)
         .thenComposeAsync(
             _ ->

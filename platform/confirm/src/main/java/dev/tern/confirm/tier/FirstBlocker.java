@@ -4,9 +4,9 @@ package dev.tern.confirm.tier;
  * The first thing found to hold a change up in one tier. It only says when to look again: a wrong
  * one makes an answer late, but never early.
  *
- * @param tier the tier's shard count, or 0 for a switch
+ * @param tier its {@link Tier#id}, or 0 for a switch
  */
-record FirstBlocker(Kind kind, int tier, long at) {
+record FirstBlocker(Kind kind, long tier, long at) {
   enum Kind {
     /** Some shard has not computed the group {@code at}. */
     GROUP,

@@ -56,16 +56,13 @@ public record Frontiers(Tiers tiers) {
   }
 
   private long frontier(ToLongFunction<ReplicaView> measure) {
-    long best = 0;
-    for (Tier tier : tiers.each()) {
-      best = Math.max(best, tier.frontier(measure));
-    }
-    return best;
+    return tiers.agreed(tier -> tier.frontier(measure));
   }
 
+  /** The newer of two releases lists each switch that it leaves to the older. */
   public Settled settled() {
     return settled(
-        tiers.each().stream()
+        tiers.parties().getLast().tiers().stream()
             .max(Comparator.comparingLong(tier -> tier.frontier(ReplicaView::promptFrontier)))
             .orElse(tiers.unheard()));
   }

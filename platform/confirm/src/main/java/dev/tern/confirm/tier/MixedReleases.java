@@ -2,12 +2,14 @@ package dev.tern.confirm.tier;
 
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.ReplicaView;
+import dev.tern.confirm.report.UnconfirmedRange;
 import dev.tern.confirm.tier.Tier.Replicas;
 import dev.tern.confirm.tier.Tier.Voice;
 import dev.tern.node.map.Rollout;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class MixedReleases {
 
   private final Tiers tiers;
   private volatile @Nullable Rollout rollout;
+  private volatile List<Integer> inUse = List.of();
   private volatile boolean inTouch;
   private volatile @Nullable Rollout taken;
   private long ticks;
@@ -37,8 +40,9 @@ public final class MixedReleases {
    *
    * @param inTouch whether this member would know of a newer one
    */
-  public void follow(@Nullable Rollout rollout, boolean inTouch) {
+  public synchronized void follow(@Nullable Rollout rollout, boolean inTouch) {
     this.rollout = rollout;
+    this.inUse = rollout == null ? List.of() : rollout.rulesInUse();
     this.inTouch = inTouch;
   }
 
@@ -49,6 +53,11 @@ public final class MixedReleases {
 
   @Nullable Rollout rollout() {
     return rollout;
+  }
+
+  /** See {@link Rollout#rulesInUse}; or none, if there is no rollout. Any thread may call this. */
+  public List<Integer> inUse() {
+    return inUse;
   }
 
   boolean inTouch() {
@@ -76,6 +85,38 @@ public final class MixedReleases {
     return LaggingSwitch.ofAnotherRelease(voice.view().lagging(switchKey));
   }
 
+  /**
+   * Whether what the replica confirms holds for the switch. If the switch is to have another
+   * release's rules, the replica must serve it, and that release must not have it yet.
+   */
+  boolean speaksFor(Voice voice, int switchKey) {
+    Rollout now = rollout;
+    if (now == null || now.rulesFor(switchKey) == Tiers.rulesVersion(voice)) {
+      return true;
+    } else if (!voice.view().attends(switchKey) || leaves(voice, switchKey)) {
+      return false;
+    }
+    List<Voice> heirs =
+        tiers.each().stream()
+            .filter(tier -> tier.rules == now.rulesFor(switchKey))
+            .flatMap(tier -> tier.owner(switchKey).valid.stream())
+            .toList();
+    return !heirs.isEmpty() && heirs.stream().allMatch(heir -> lacks(heir, switchKey));
+  }
+
+  private static boolean lacks(Voice voice, int switchKey) {
+    LaggingSwitch entry = voice.view().lagging(switchKey);
+    return entry != null
+        && (LaggingSwitch.ofAnotherRelease(entry)
+            || entry.confirmedNothingAfter() != UnconfirmedRange.OPEN);
+  }
+
+  /** The switches that are to have these rules. */
+  IntPredicate switchesOf(int rules) {
+    Rollout now = rollout;
+    return key -> now == null || now.rulesFor(key) == rules;
+  }
+
   /** Whether its release was rolled back, so that nothing need wait for it. */
   boolean withdrawn(Voice voice) {
     Rollout now = rollout;
@@ -85,14 +126,15 @@ public final class MixedReleases {
   /**
    * How far the old tier has written, while it has switches of its own; else {@link
    * Long#MAX_VALUE}. A new tier with few switches must not hide that the old one is overloaded. The
-   * measure of 0.7.0 stands still once that has lost most switches, so it counts only in the first
-   * wave.
+   * measure of 0.7.0 stands still once that has lost most switches, so after the first wave it goes
+   * by what its own switches have confirmed.
    */
   long writtenByOldTier() {
     Rollout now = rollout;
-    if (now == null || !now.open() || (!now.reversible() && now.wave().number() > 1)) {
+    if (now == null || !now.open()) {
       return Long.MAX_VALUE;
     }
+    boolean stands = !now.reversible() && now.wave().number() > 1;
     return tiers
         .all()
         .flatMapToLong(
@@ -100,8 +142,8 @@ public final class MixedReleases {
                 Tiers.heard(each)
                     .filter(voice -> Tiers.rulesVersion(voice) == now.from())
                     .map(Voice::view)
-                    .filter(view -> !view.progress().cutOff() && !view.starting())
-                    .mapToLong(ReplicaView::written)
+                    .filter(view -> !view.progress().cutOff() && (stands || !view.starting()))
+                    .mapToLong(stands ? ReplicaView::promptFrontier : ReplicaView::written)
                     .max()
                     .stream())
         .min()
@@ -136,24 +178,14 @@ public final class MixedReleases {
         tiers.all().flatMap(Tiers::heard).anyMatch(ours),
         inEachShard(works),
         inEachShard(works.and(voice -> tiers.current(voice.view()))),
-        confirmed(ours),
+        confirmed(rules),
         entries);
   }
 
-  private long confirmed(Predicate<Voice> ours) {
+  private long confirmed(int rules) {
     return tiers.each().stream()
-        .mapToLong(
-            tier ->
-                tier.shards.stream()
-                    .mapToLong(
-                        each ->
-                            each.valid.stream()
-                                .filter(ours)
-                                .mapToLong(voice -> voice.view().promptFrontier())
-                                .max()
-                                .orElse(0))
-                    .min()
-                    .orElse(0))
+        .filter(tier -> tier.rules == rules)
+        .mapToLong(tier -> tier.frontier(ReplicaView::promptFrontier))
         .max()
         .orElse(0);
   }
@@ -175,11 +207,14 @@ public final class MixedReleases {
         .anyMatch(tier -> tier.shards.stream().allMatch(each -> Tiers.heard(each).anyMatch(test)));
   }
 
-  /** The group through which some replica of any tier has seen the switch confirm everything. */
+  /** The group through which some replica that speaks for the switch has seen it confirm all. */
   long confirmedThrough(int switchKey) {
     long best = Long.MIN_VALUE;
     for (Tier tier : tiers.each()) {
-      best = tier.owner(switchKey).best(view -> view.confirmedThrough(switchKey), best);
+      for (Voice voice : tier.owner(switchKey).valid) {
+        long through = voice.view().confirmedThrough(switchKey);
+        best = through > best && speaksFor(voice, switchKey) ? through : best;
+      }
     }
     return best;
   }
@@ -194,7 +229,7 @@ public final class MixedReleases {
 
   void tick() {
     if (++ticks % TICKS_PER_JOINING == 0) {
-      boolean mixed = tiers.voices().stream().map(Tiers::rulesVersion).distinct().count() > 1;
+      boolean mixed = tiers.each().stream().map(tier -> tier.rules).distinct().count() > 1;
       joinedOnLive = mixed ? join(false) : 0;
       joined = mixed ? join(true) : 0;
     }
@@ -207,15 +242,8 @@ public final class MixedReleases {
   }
 
   private long join(boolean withDeleted) {
-    long best = 0;
-    for (Tier tier : tiers.each()) {
-      long slowest = Long.MAX_VALUE;
-      for (Replicas each : tier.shards) {
-        slowest = Math.min(slowest, join(each, withDeleted));
-      }
-      best = Math.max(best, slowest);
-    }
-    return best;
+    return tiers.agreed(
+        tier -> tier.shards.stream().mapToLong(each -> join(each, withDeleted)).min().orElse(0));
   }
 
   /** Any one replica's list, with its prompt switches, covers the shard. */

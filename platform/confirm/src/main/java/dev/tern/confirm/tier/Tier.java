@@ -17,9 +17,9 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * The chassis replicas that have the same shard count. It knows which shards' reports mention each
- * tenant. Any other shard has finished with the tenant's changes as far as it has computed, so
- * nobody needs to look at it.
+ * The chassis replicas that have the same shard count and rules version. It knows which shards'
+ * reports mention each tenant. Any other shard has finished with the tenant's changes as far as it
+ * has computed, so nobody needs to look at it.
  */
 public final class Tier {
   /** One replica, as heard on its node's link. */
@@ -76,6 +76,7 @@ public final class Tier {
   /** A shard that stands behind the log for so many ticks is away. */
   static final int AWAY_TICKS = 300;
 
+  final int rules;
   final List<Replicas> shards;
   private final TenantShardIndex mentions;
   private final long[] heads;
@@ -86,7 +87,8 @@ public final class Tier {
   /** No {@link UnconfirmedRange#ANY_TENANT} has reached past this group. */
   private long anyThrough;
 
-  Tier(int count) {
+  Tier(int count, int rules) {
+    this.rules = rules;
     shards = IntStream.range(0, count).mapToObj(i -> new Replicas(new Shard(i, count))).toList();
     heads = new long[count];
     mentions = new TenantShardIndex(count);
@@ -96,6 +98,15 @@ public final class Tier {
 
   int count() {
     return heads.length;
+  }
+
+  /** Tells it from the others. */
+  long id() {
+    return idOf(count(), rules);
+  }
+
+  static long idOf(int count, int rules) {
+    return (long) rules << Integer.SIZE | count;
   }
 
   Replicas owner(int switchKey) {

@@ -28,12 +28,14 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The chassis replicas that an input controller hears, by {@link Tier}; two run side by side during
- * a resize. It keeps what they and those before them have said, and knows whose word counts.
+ * a resize or a rollout. It keeps what they and those before them have said, and knows whose word
+ * counts.
  */
 public final class Tiers {
   /** Is told what reports have changed. */
@@ -46,8 +48,8 @@ public final class Tiers {
   /** Who has the say changes with no report, so suspect tables are also reviewed this often. */
   private static final int TICKS_PER_REVIEW = 10;
 
-  private final Map<Integer, Tier> byShardCount = new TreeMap<>();
-  private final Collection<Tier> tiers = byShardCount.values();
+  private final Map<Long, Tier> byId = new TreeMap<>();
+  private final Collection<Tier> tiers = byId.values();
   public final Chains chains = new Chains();
   public final MixedReleases releases = new MixedReleases(this);
   private final News news;
@@ -69,8 +71,13 @@ public final class Tiers {
 
   private int oldestRecent;
 
+  /** Empty until they are next asked for, once the tiers have changed. */
+  private List<Party> parties = List.of();
+
+  private List<Integer> rulesOfParties = List.of();
+
   /** Stands in while no replica is heard. */
-  private Tier unheard = new Tier(1);
+  private Tier unheard = new Tier(1, Party.ANY_RULES);
 
   Tiers(News news) {
     this.news = news;
@@ -120,8 +127,41 @@ public final class Tiers {
     return unheard;
   }
 
-  @Nullable Tier of(Shard shard) {
-    return byShardCount.get(shard.count());
+  private Tier of(Voice voice) {
+    return requireNonNull(byId.get(Tier.idOf(voice.shard().count(), rulesVersion(voice))));
+  }
+
+  /** One for each release that is to have some switch, the older first. */
+  List<Party> parties() {
+    List<Integer> rules = releases.inUse();
+    if (parties.isEmpty() || !rules.equals(rulesOfParties)) {
+      rulesOfParties = rules;
+      parties =
+          rules.isEmpty()
+              ? List.of(new Party(Party.ANY_RULES, List.copyOf(tiers)))
+              : rules.stream()
+                  .map(of -> new Party(of, tiers.stream().filter(it -> it.rules == of).toList()))
+                  .toList();
+    }
+    return parties;
+  }
+
+  /** The group that every party has reached in some tier, by this measure; or 0. */
+  long agreed(ToLongFunction<Tier> measure) {
+    long slowest = Long.MAX_VALUE;
+    for (Party party : parties()) {
+      long best = 0;
+      for (Tier tier : party.tiers()) {
+        best = Math.max(best, measure.applyAsLong(tier));
+      }
+      slowest = Math.min(slowest, best);
+    }
+    return slowest;
+  }
+
+  /** Whether its release is to have every switch. No other's word holds without a doubt. */
+  private boolean speaksForAll(Voice voice) {
+    return releases.inUse().stream().allMatch(rules -> rules == rulesVersion(voice));
   }
 
   Collection<Tier> each() {
@@ -129,7 +169,11 @@ public final class Tiers {
   }
 
   Voice add(ChassisLink link, Shard shard, IntConsumer sightChanged) {
-    Tier tier = byShardCount.computeIfAbsent(shard.count(), Tier::new);
+    Tier tier =
+        byId.computeIfAbsent(
+            Tier.idOf(shard.count(), link.rulesVersion()),
+            _ -> new Tier(shard.count(), link.rulesVersion()));
+    parties = List.of();
     Replicas replicas = tier.shards.get(shard.index());
     var view =
         new ReplicaView(tenant -> tier.index(replicas, tenant), this::switchChanged, sightChanged);
@@ -139,7 +183,7 @@ public final class Tiers {
 
   /** Takes a frame of the replica's report. */
   void read(Voice voice, int type, ByteBuf frame) {
-    Tier tier = requireNonNull(byShardCount.get(voice.shard().count()));
+    Tier tier = of(voice);
     Replicas replicas = tier.shards.get(voice.shard().index());
     if (voice.view().forgetsWith(type, frame)) {
       remember(replicas, voice);
@@ -153,20 +197,21 @@ public final class Tiers {
   }
 
   void remove(Voice voice) {
-    Tier tier = requireNonNull(byShardCount.get(voice.shard().count()));
+    Tier tier = of(voice);
     Replicas replicas = tier.shards.get(voice.shard().index());
     remember(replicas, voice);
     replicas.voices.remove(voice);
     voice.view().mentioned().forEach(tenant -> tier.index(replicas, tenant));
     refresh(tier, replicas);
     if (tier.shards.stream().allMatch(each -> each.voices.isEmpty())) {
-      byShardCount.remove(tier.count());
-      unheard = new Tier(1);
+      byId.remove(tier.id());
+      parties = List.of();
+      unheard = new Tier(1, Party.ANY_RULES);
     }
   }
 
   private void remember(Replicas replicas, Voice voice) {
-    if (replicas.valid.contains(voice)) {
+    if (replicas.valid.contains(voice) && speaksForAll(voice)) {
       recollection = recollection.with(log.cluster(), List.of(reportSnapshot(voice)));
     }
   }
@@ -186,7 +231,7 @@ public final class Tiers {
         log.cluster(),
         all()
             .flatMap(replicas -> replicas.valid.stream())
-            .filter(voice -> which.test(voice.view()))
+            .filter(voice -> which.test(voice.view()) && speaksForAll(voice))
             .map(this::reportSnapshot)
             .toList());
   }

@@ -69,7 +69,7 @@ public final class Waits implements Tiers.News {
   public final Frontiers frontiers = new Frontiers(tiers);
   private final NavigableMap<FirstBlocker, Set<Wait>> byGroup =
       new TreeMap<>(
-          Comparator.comparingInt(FirstBlocker::tier).thenComparingLong(FirstBlocker::at));
+          Comparator.comparingLong(FirstBlocker::tier).thenComparingLong(FirstBlocker::at));
   private final Map<FirstBlocker, Set<Wait>> byOther = new HashMap<>();
   private final SequencedSet<Wait> woken = new LinkedHashSet<>();
 
@@ -117,19 +117,19 @@ public final class Waits implements Tiers.News {
     if (passed && tiers.spoiling(change).isEmpty()) {
       return Pending.NONE;
     }
-    for (Tier tier : tiers.each()) {
-      FirstBlocker obstacle = blockers.obstacle(tier, change, fromShard);
-      if (obstacle == null) {
-        return change.onlyReachable() ? blockers.pending(tier, change) : Pending.NONE;
-      }
-      obstacles.add(obstacle);
+    boolean finished = true;
+    for (Party party : tiers.parties()) {
+      finished &= blockers.finished(party, change, fromShard, obstacles);
+    }
+    if (finished) {
+      return change.onlyReachable() ? blockers.pending(change) : Pending.NONE;
     }
     return recall && blockers.recalledInstalled(change) ? Pending.NONE : null;
   }
 
   @Override
   public void ofShard(Tier tier, Tier.Replicas replicas) {
-    for (Wait wait : behind(new FirstBlocker(SHARD, tier.count(), replicas.shard.index()))) {
+    for (Wait wait : behind(new FirstBlocker(SHARD, tier.id(), replicas.shard.index()))) {
       if (replicas.decided(wait.change)) {
         woken.add(wait);
       }
@@ -152,8 +152,8 @@ public final class Waits implements Tiers.News {
   /** Looks at the waits of which there has been news. */
   public void review() {
     for (Tier tier : tiers.each()) {
-      var computed = new FirstBlocker(GROUP, tier.count(), tier.head());
-      var first = new FirstBlocker(GROUP, tier.count(), Long.MIN_VALUE);
+      var computed = new FirstBlocker(GROUP, tier.id(), tier.head());
+      var first = new FirstBlocker(GROUP, tier.id(), Long.MIN_VALUE);
       byGroup.subMap(first, true, computed, true).values().forEach(woken::addAll);
     }
     while (!woken.isEmpty()) {

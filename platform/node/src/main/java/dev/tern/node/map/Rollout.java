@@ -123,6 +123,15 @@ public record Rollout(
     return phase == Phase.DONE || moved.contains(switchKey) ? to : from;
   }
 
+  /** The rules versions that some switch is to have, the older first. */
+  public List<Integer> rulesInUse() {
+    if (phase == Phase.DONE) {
+      return List.of(to);
+    }
+    boolean noneMoved = phase == Phase.BACK || (phase == Phase.FORWARD && wave.number == 0);
+    return noneMoved ? List.of(from) : List.of(from, to);
+  }
+
   /** Whether the old tier takes switches back. */
   public boolean reversible() {
     return from >= FIRST_RULES;
