@@ -142,9 +142,9 @@ public final class LocalCluster {
     return new Layout(dir, spec());
   }
 
+  /** Edits the manifest as it is now, which another command may have changed. */
   synchronized void update(UnaryOperator<Manifest> change) {
-    manifest = change.apply(manifest);
-    Folders.writeJson(Manifest.file(dir), manifest);
+    manifest = Manifest.update(dir, manifest, change);
   }
 
   /** Those of the nodes that are neither running nor paused. */
@@ -158,7 +158,11 @@ public final class LocalCluster {
     if (down) {
       throw new IllegalStateException("the cluster is being stopped");
     }
-    List<Node> stopped = stopped(wanted);
+    // Another command may have retired some, or started them, since this one began.
+    manifest = Manifest.read(dir);
+    Map<String, Node> listed = byName(nodes());
+    List<Node> stopped =
+        stopped(wanted.stream().filter(it -> listed.containsKey(it.name())).toList());
     if (spec().partitionable()) {
       layout().namespaces().create(controllers());
     }
@@ -281,6 +285,7 @@ public final class LocalCluster {
 
   /** Stops every node and keeps its files. Returns how many were running. */
   public synchronized int down() {
+    manifest = exists(dir) ? Manifest.read(dir) : manifest;
     int running = Processes.running(nodes()).size();
     abandon(nodes());
     return running;

@@ -3,6 +3,7 @@ package dev.tern.launcher;
 import dev.tern.node.Member;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Adds logical and chassis controllers to a running local cluster, and removes them. */
@@ -15,12 +16,14 @@ public record LocalNodes(LocalCluster cluster, Chaos chaos, NodeCalls calls) {
    */
   public Node add(Role role, @Nullable String name, @Nullable String zone) {
     requireOneTier();
-    List<Node> others =
-        cluster.nodes().stream().filter(it -> it.pid() != 0 || !it.name().equals(name)).toList();
+    Predicate<Node> neverStarted = it -> it.pid() == 0 && it.name().equals(name);
+    List<Node> others = cluster.nodes().stream().filter(neverStarted.negate()).toList();
     Node node = cluster.layout().newController(role, name, zone, others);
     LocalCluster.requirePorts(cluster.spec(), node);
     calls.add(new Member(node.name(), node.host(), node.port(), node.zone()), role);
-    cluster.update(manifest -> manifest.withNodes(Resize.join(others, List.of(node))));
+    cluster.update(
+        manifest ->
+            manifest.withNodes(Resize.join(manifest.without(neverStarted).nodes(), List.of(node))));
     refile();
     chaos.note("start", List.of(node));
     cluster.start(List.of(node));

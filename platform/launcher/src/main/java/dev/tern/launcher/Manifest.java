@@ -1,11 +1,19 @@
 package dev.tern.launcher;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.tern.client.ApiAccess;
 import dev.tern.node.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,12 +52,34 @@ record Manifest(
     return manifest;
   }
 
+  /**
+   * Reads, changes and writes it, while no other command can. A file's lock does not exclude the
+   * threads of one process.
+   *
+   * @param first stands in if there is no file yet
+   */
+  static synchronized Manifest update(Path dir, Manifest first, UnaryOperator<Manifest> change) {
+    try (var channel = FileChannel.open(dir.resolve("cluster.lock"), CREATE, WRITE);
+        var _ = channel.lock()) {
+      Manifest next = change.apply(Files.exists(file(dir)) ? read(dir) : first);
+      Folders.writeJson(file(dir), next);
+      return next;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   ApiAccess access() {
     return new ApiAccess(api, token, ca);
   }
 
   Manifest withNodes(List<Node> newNodes) {
     return new Manifest(format, api, token, ca, founded, spec, newNodes);
+  }
+
+  /** Leaves these nodes out, and keeps all others. */
+  Manifest without(Predicate<Node> gone) {
+    return withNodes(nodes.stream().filter(gone.negate()).toList());
   }
 
   Manifest withSpec(ClusterSpec newSpec) {

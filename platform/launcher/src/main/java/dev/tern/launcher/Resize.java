@@ -151,12 +151,11 @@ public final class Resize {
 
   static void retire(LocalCluster cluster, List<Node> tier) {
     List<String> names = tier.stream().map(Node::name).toList();
-    List<Node> rest = cluster.nodes().stream().filter(n -> !names.contains(n.name())).toList();
     Processes.stop(tier);
     if (cluster.spec().partitionable()) {
       cluster.layout().namespaces().remove(tier);
     }
-    cluster.update(manifest -> manifest.withNodes(rest));
+    cluster.update(manifest -> manifest.without(node -> names.contains(node.name())));
   }
 
   static List<Node> join(List<Node> first, List<Node> second) {

@@ -30,11 +30,9 @@ public final class Upgrade {
     Layout layout = cluster.layout();
     List<Node> listed = Resize.withoutOldTiers(cluster);
     boolean resumed = Resize.hasOldTier(cluster) && !Startup.runsAnother(listed);
-    List<Node> nodes =
-        cluster.nodes().stream()
-            .map(node -> node.role() == Role.INPUT ? layout.withCurrentCommand(node) : node)
-            .toList();
-    cluster.update(manifest -> manifest.withNodes(nodes));
+    UnaryOperator<Node> renewed =
+        node -> node.role() == Role.INPUT ? layout.withCurrentCommand(node) : node;
+    cluster.update(manifest -> manifest.withNodes(manifest.nodes().stream().map(renewed).toList()));
     if (resumed) {
       cluster.awaitReady(listed); // The earlier attempt has restarted the input controllers.
     } else {

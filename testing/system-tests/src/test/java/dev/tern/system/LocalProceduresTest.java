@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.client.TernClient;
 import dev.tern.launcher.Deployment;
+import dev.tern.launcher.Fault;
 import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.NodeCalls;
@@ -42,6 +43,17 @@ class LocalProceduresTest {
           assertThat(Files.readAllLines(log).getLast()).doesNotContain("\"boot\"");
         }
       }
+    }
+  }
+
+  @Test
+  void aCommandThatHoldsAFaultForgetsNoNodeThatAnotherAddsMeanwhile() {
+    try (var cluster = TestCluster.start(dir, 1, "--inputs=1")) {
+      List<Node> paused = cluster.select("hv-0");
+      cluster.chaos().inflict(Fault.PAUSE, paused);
+      cluster.cli("node", "add", "logical-9").ok();
+      cluster.chaos().mend(paused);
+      assertThat(LocalCluster.open(dir).nodes()).map(Node::name).contains("logical-9");
     }
   }
 
