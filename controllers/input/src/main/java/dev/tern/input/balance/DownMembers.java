@@ -12,6 +12,7 @@ import dev.tern.config.store.Store;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.input.balance.MemberHealth.Finding;
+import dev.tern.input.clock.Attempts;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.SwitchFitness;
@@ -49,7 +50,7 @@ public final class DownMembers implements Consumer<Group> {
   private final Installs installs;
   private final Loop loop;
   private final MemberHealth health = new MemberHealth();
-  private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
+  private final Attempts attempts = new Attempts("the review of load balancers' members");
 
   public DownMembers(ConfigMachine machine, Installs installs, Loop loop) {
     this.machine = machine;
@@ -80,8 +81,8 @@ public final class DownMembers implements Consumer<Group> {
         .every(
             PERIOD_NANOS,
             () -> {
-              if (underWay.isDone() && !health.isIdle()) {
-                underWay =
+              if (attempts.idle() && !health.isIdle()) {
+                attempts.add(
                     review()
                         .thenCompose(
                             due ->
@@ -89,7 +90,7 @@ public final class DownMembers implements Consumer<Group> {
                                     ? cluster
                                         .ifOnDuty(installs.absences.heardHere(), saving)
                                         .thenApply(_ -> true)
-                                    : CompletableFuture.completedFuture(false));
+                                    : CompletableFuture.completedFuture(false)));
               }
             });
   }

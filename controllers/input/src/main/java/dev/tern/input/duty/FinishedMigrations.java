@@ -11,6 +11,7 @@ import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.input.clock.Attempts;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.SwitchFitness;
 import dev.tern.input.history.ChangeScope;
@@ -80,7 +81,7 @@ public final class FinishedMigrations implements Consumer<Group> {
   /** Reviews go round, so that ports which wait for a dead switch keep no others waiting. */
   private int lastReviewed = Integer.MIN_VALUE;
 
-  private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
+  private final Attempts attempts = new Attempts("the ending of migrations");
 
   public FinishedMigrations(LongSupplier clockNanos) {
     this.clockNanos = clockNanos;
@@ -116,17 +117,17 @@ public final class FinishedMigrations implements Consumer<Group> {
       OwnChanges changes,
       Executor worker,
       Executor loop) {
-    if (!underWay.isDone()) {
+    if (!attempts.idle()) {
       return;
     }
     if (!complete) {
       complete = true;
-      underWay = CompletableFuture.runAsync(() -> findAll(configuration.current()), worker);
+      attempts.add(CompletableFuture.runAsync(() -> findAll(configuration.current()), worker));
       return;
     }
     List<Moved> some = nextInTurn();
     if (!some.isEmpty()) {
-      underWay =
+      attempts.add(
           waits
               .health()
               .ifOnDuty(
@@ -145,7 +146,7 @@ public final class FinishedMigrations implements Consumer<Group> {
                                                       waits,
                                                       changes,
                                                       worker))
-                                          .toArray(CompletableFuture[]::new))));
+                                          .toArray(CompletableFuture[]::new)))));
       var _ =
           underWay.thenAcceptAsync(
               _ -> {

@@ -8,6 +8,7 @@ import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Operation;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.input.clock.Attempts;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.SwitchFitness;
@@ -43,7 +44,7 @@ public final class GatewayFailover {
   private final ClusterHealth cluster;
   private final OwnChanges changes;
   private final Map<String, GatewayHealth> healthByUplink = new HashMap<>();
-  private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
+  private final Attempts attempts = new Attempts("the review of gateways");
 
   public GatewayFailover(Configuration configuration, Installs installs, ClusterHealth cluster) {
     this.configuration = configuration;
@@ -58,8 +59,8 @@ public final class GatewayFailover {
 
   /** One review runs at a time, and only it touches the health. */
   private void review() {
-    if (underWay.isDone()) {
-      underWay = configuration.peek(ConfigMachine::externalNetworks).thenCompose(this::review);
+    if (attempts.idle()) {
+      attempts.add(configuration.peek(ConfigMachine::externalNetworks).thenCompose(this::review));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tern.input.duty;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.command.Command;
+import dev.tern.input.clock.Attempts;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Monitor;
@@ -37,7 +38,7 @@ public final class LevelRollout {
   private final ClusterHealth health;
   private final BooleanSupplier wavesLeft;
   private final Function<Command, CompletableFuture<?>> submit;
-  private CompletableFuture<?> underWay = completedFuture(true);
+  private final Attempts attempts = new Attempts("the rise of the feature level");
   private final Map<String, Long> silentSince = new ConcurrentHashMap<>();
   private volatile List<String> awaited = List.of();
 
@@ -65,13 +66,13 @@ public final class LevelRollout {
         && !wavesLeft.getAsBoolean()
         && !members.isEmpty()
         && own.state().equals("leader")
-        && underWay.isDone()) {
+        && attempts.idle()) {
       List<String> others =
           Stream.concat(members.stream(), health.controllers().lower().stream().map(Member::name))
               .filter(name -> !name.equals(own.leader()))
               .toList();
       Map<String, PeerStatus> answers = new ConcurrentHashMap<>();
-      underWay =
+      attempts.add(
           CompletableFuture.allOf(
                   others.stream()
                       .map(
@@ -80,7 +81,7 @@ public final class LevelRollout {
                                   .statusOf(name)
                                   .thenAccept(said -> said.ifPresent(it -> answers.put(name, it))))
                       .toArray(CompletableFuture[]::new))
-              .thenCompose(_ -> raiseUnless(unable(others, answers)));
+              .thenCompose(_ -> raiseUnless(unable(others, answers))));
     }
   }
 

@@ -2,11 +2,11 @@ package dev.tern.input.duty;
 
 import dev.tern.config.command.Command;
 import dev.tern.confirm.Installs;
+import dev.tern.input.clock.Attempts;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.replica.Configuration;
 import dev.tern.node.Feature;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Keeps the log's record of the tenants that have lost rules on a wrong table. */
@@ -14,7 +14,7 @@ public final class LossRecorder {
   private final Configuration configuration;
   private final Installs installs;
   private final ClusterHealth health;
-  private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
+  private final Attempts attempts = new Attempts("the record of lost rules");
 
   public LossRecorder(Configuration configuration, Installs installs, ClusterHealth health) {
     this.configuration = configuration;
@@ -27,11 +27,11 @@ public final class LossRecorder {
   }
 
   private void record() {
-    if (underWay.isDone() && configuration.levels().has(Feature.LOGGED_LOSSES)) {
+    if (attempts.idle() && configuration.levels().has(Feature.LOGGED_LOSSES)) {
       installs.lossesToLog(
           stays -> {
             if (!stays.isEmpty()) {
-              underWay = health.ifOnDuty(() -> configuration.submit(new Command.Lost(stays)));
+              attempts.add(health.ifOnDuty(() -> configuration.submit(new Command.Lost(stays))));
             }
           });
     }

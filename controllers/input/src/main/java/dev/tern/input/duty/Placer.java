@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
+import dev.tern.input.clock.Attempts;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Controllers;
@@ -42,7 +43,7 @@ public final class Placer {
   private final ShardMap filed;
   private final BooleanSupplier mayLog;
   private final Function<ShardMap, CompletableFuture<Boolean>> log;
-  private CompletableFuture<?> underWay = completedFuture(true);
+  private final Attempts attempts = new Attempts("the placing of shards");
   private long ticks;
   private long number;
   private volatile long ageNanos;
@@ -89,17 +90,17 @@ public final class Placer {
         number == 0 ? null : map, leads && mayLog.getAsBoolean(), controllers.voters().get());
     boolean pressing =
         missesHolder(map) || number == 0 || Stream.of(Layer.values()).anyMatch(map::moving);
-    if ((++ticks % CALM_TICKS != 0 && !pressing) || !underWay.isDone() || !mayLog.getAsBoolean()) {
+    if ((++ticks % CALM_TICKS != 0 && !pressing) || !attempts.idle() || !mayLog.getAsBoolean()) {
       return;
     }
     if ((leads && attendances.inDoubt(map)) || !next(map, desk::attendance).equals(map)) {
-      underWay =
+      attempts.add(
           health.ifOnDuty(
               () ->
                   attendances
                       .ask(map)
                       .thenCompose(
-                          seen -> propose(map, seen.map(it -> next(map, it)).orElse(map))));
+                          seen -> propose(map, seen.map(it -> next(map, it)).orElse(map)))));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tern.input.write;
 
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Command;
+import dev.tern.input.clock.Attempts;
 import dev.tern.input.clock.Duties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 public final class KeyClock {
   private final ConfigMachine machine;
   private final Function<Command, CompletableFuture<?>> log;
-  private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
+  private final Attempts attempts = new Attempts("the ageing of idempotency keys");
   private long lastSeen = -1;
 
   public KeyClock(ConfigMachine machine, Function<Command, CompletableFuture<?>> log) {
@@ -28,8 +29,8 @@ public final class KeyClock {
 
   void windIfStopped() {
     long now = machine.answersClock();
-    if (now == lastSeen && machine.rememberedBytes() > 0 && underWay.isDone()) {
-      underWay = log.apply(new Command.RaiseLevel(machine.levels().current()));
+    if (now == lastSeen && machine.rememberedBytes() > 0 && attempts.idle()) {
+      attempts.add(log.apply(new Command.RaiseLevel(machine.levels().current())));
     }
     lastSeen = now;
   }
