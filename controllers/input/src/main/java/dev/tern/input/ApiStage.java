@@ -105,6 +105,7 @@ final class ApiStage {
             links.probes,
             applied.timeline,
             duties.roll,
+            links.desk,
             duties.rollouts,
             () -> CompletableFuture.supplyAsync(applied.publisher::unheardShards, links.groupsLoop),
             workers)

@@ -55,8 +55,8 @@ final class LinksStage {
     probes = new NodeProbes(setup.cluster(), setup.host().tls(), configuration::switches);
     history = new GroupHistory(setup.tuning().get(Tunable.GROUP_HISTORY_BYTES), System::nanoTime);
     desk = new MapDesk(setup.self());
-    installsLoop = desk.sharing(setup.host().newLoop("installs"));
-    groupsLoop = desk.sharing(setup.host().newLoop("groups"));
+    installsLoop = desk.sharing(setup.host().newLoop("installs"), Layer.CHASSIS);
+    groupsLoop = desk.sharing(setup.host().newLoop("groups"), Layer.LOGICAL);
     health = new ClusterHealth(controllers, probes::ask, installsLoop::nanoTime);
 
     installs = new Installs(installsLoop, machine::appliedLog, this::fetchCommitPoint);

@@ -70,16 +70,16 @@ export function drawChart(canvas, seconds) {
 }
 
 /** One square for each switch. Returns the number of columns, and what gives the switch at a point. */
-export function drawMap(canvas, names, lagging, chosen, known) {
+export function drawMap(canvas, names, lagging, chosen, known, moved) {
   const width = canvas.clientWidth;
   const side = Math.max(3, Math.min(28, Math.floor(Math.sqrt(width * 240 / (names.length || 1)))));
   const columns = Math.max(1, Math.floor(width / side));
   const pen = blank(canvas, Math.ceil(names.length / columns) * side);
-  const [level, behind, far, unknown] = ['level', 'behind', 'far', 'quiet'].map(colour);
+  const [level, renewed, behind, far, unknown] = ['level', 'p50', 'behind', 'far', 'quiet'].map(colour);
   const size = side - (side > 12 ? 2 : 1);
   names.forEach((name, index) => {
     const entry = lagging.get(name);
-    pen.fillStyle = !entry ? (known ? level : unknown) : entry.unknown ? unknown : entry.lag < FAR_GROUPS ? behind : far;
+    pen.fillStyle = !entry ? (!known ? unknown : moved(name) ? renewed : level) : entry.unknown ? unknown : entry.lag < FAR_GROUPS ? behind : far;
     pen.fillRect(index % columns * side, Math.floor(index / columns) * side, size, size);
   });
   const place = names.indexOf(chosen);

@@ -16,6 +16,7 @@ const millis = ms => ms === undefined ? '–' : `${ms < 100 ? ms.toFixed(1) : nu
 
 let fleet = {version: null, names: []};
 let lagging = new Map();
+let awaitingWave = new Map();
 let rows = new Map();
 let listed = 100;
 let map;
@@ -38,6 +39,18 @@ function since(time) {
   const date = new Date(time);
   return date.toDateString() === new Date().toDateString() ? clock(time) : date.toLocaleString('sv');
 }
+
+/** When a switch's trouble began: when that was noticed, or when the first change that it lacks was saved. */
+const began = entry => [entry.since, entry.noticed].filter(Boolean).sort((a, b) => new Date(a) - new Date(b))[0];
+
+const ROLLOUT = {
+  forward: 'A rollout is under way', done: 'The rollout is done',
+  halted: 'The rollout has halted', back: 'The rollout has gone back',
+};
+
+/** In a rollout the status lists each switch until its wave has passed, so the others have the new rules. */
+const moved = name => ['forward', 'halted'].includes(lastStatus?.rollout_state) && awaitingWave.size > 0 &&
+  awaitingWave.get(name)?.rollout_rules !== 'old';
 
 /** Leaves equal text alone, so that it can be selected and is not read out again. */
 function write(where, text) {
@@ -91,17 +104,22 @@ function showVerdict(status) {
   const drained = status.nodes.filter(node => node.drained).length;
   const down = status.nodes.filter(node => !node.drained && !serves(status, node)).length;
   const unknown = status.lagging_switches.filter(each => each.unknown).length;
-  const late = status.lagging_switches.length - unknown;
+  const late = lagging.size - unknown;
+  const saving = status.leader && status.saving !== false;
+  const stopped = ['halted', 'back'].includes(status.rollout_state);
   const troubles = [
     !status.leader && 'No leader: changes are not being saved',
-    status.leader && !status.installing && 'Changes are not being installed',
+    status.leader && !saving && 'No majority: changes are not being saved',
+    saving && !status.installing && 'Changes are not being installed',
+    stopped && ROLLOUT[status.rollout_state],
     down && `${count(down, 'controller')} not serving`,
     drained && `${count(drained, 'controller')} drained`,
     unknown && `nothing known of ${count(unknown, 'switch', 'switches')}`,
     late && `${count(late, 'switch', 'switches')} lagging`,
   ].filter(Boolean);
-  say(!status.leader || !status.installing || unknown ? 'bad' : troubles.length ? 'warn' : 'good',
-    troubles.join(' · ') || 'All controllers are serving and no switch is lagging');
+  const calm = 'All controllers are serving and no switch is lagging';
+  say(!saving || !status.installing || unknown ? 'bad' : troubles.length ? 'warn' : 'good',
+    [!stopped && ROLLOUT[status.rollout_state], troubles.join(' · ') || calm].filter(Boolean).join(' · '));
   write($('source'), `as ${status.node} sees it, at ${clock(Date.now())}`);
 }
 
@@ -143,7 +161,8 @@ function showLevel(known) {
 }
 
 function showMap() {
-  map = drawMap($('map'), fleet.names, lagging, chosen, level && watched);
+  map = drawMap($('map'), fleet.names, lagging, chosen, level && watched, moved);
+  $('moved-key').hidden = !fleet.names.some(moved);
 }
 
 function showSpread({survives, zones, shards}) {
@@ -190,7 +209,7 @@ function showSwitches(status) {
     element('td', ''), element('td', ''))]));
   for (const each of worst) {
     const [, when, why] = rows.get(each.name).children;
-    write(when, each.since || each.noticed ? since(each.since ?? each.noticed) : each.unknown || !each.lag ? '–' : `${each.prefix}${count(each.lag, 'group')} ago`);
+    write(when, began(each) ? since(began(each)) : each.unknown || !each.lag ? '–' : `${each.prefix}${count(each.lag, 'group')} ago`);
     write(why, each.reason);
   }
   arrange($('lagging'), [...rows.values()]);
@@ -208,7 +227,8 @@ function arrange(table, wanted) {
 
 /** How a switch stands that the status does not list as lagging. */
 function unlisted(name) {
-  return !level || !watched ? 'not known' : fleet.names.includes(name) ? 'up to date' : 'no longer registered';
+  return !level || !watched ? 'not known' : !fleet.names.includes(name) ? 'no longer registered'
+    : moved(name) ? 'up to date, with the new rules' : awaitingWave.has(name) ? 'up to date, with the old rules' : 'up to date';
 }
 
 /** The last item of a list that is cut short, if it is. */
@@ -223,7 +243,7 @@ async function showChosen() {
   if (name !== wanted()) return;
   $('chosen').hidden = name === undefined;
   write($('chosen-title'), !entry ? `${name} is ${unlisted(name)}`
-    : `${name}${entry.since ? ` lags since ${since(entry.since)}` : ''}: ${entry.reason}`);
+    : `${name}${entry.since ? ` lags since ${since(began(entry))}` : ''}: ${entry.reason}`);
   write($('chosen-tenants'), !waiting?.tenants.length ? ''
     : `It ${waiting.unknown ? 'may hold' : 'holds'} up ${count(waiting.tenants.length, 'tenant')}: ${waiting.tenants.join(', ')}`);
   write($('chosen-count'), !waiting ? '' : waiting.count === 0 ? `No change ${waiting.at_least ? 'is known to wait' : 'waits'} for it.`
@@ -302,7 +322,9 @@ async function refresh() {
   const [status, {seconds}] = await Promise.all([get('v1/status'), get('v1/status/timing')]);
   if (fleet.version !== status.switches_changed) await listSwitches(status.switches_changed);
   if (!sessionStorage[TOKEN]) return;
-  lagging = new Map(status.lagging_switches.map(each => [each.name, {...each, prefix: status.at_least ? 'at least ' : ''}]));
+  const named = status.lagging_switches.map(each => [each.name, {...each, prefix: status.at_least ? 'at least ' : ''}]);
+  lagging = new Map(named.filter(([, each]) => !each.rollout_rules));
+  awaitingWave = new Map(named.filter(([, each]) => each.rollout_rules));
   sessionStorage[WORKED] = sessionStorage[TOKEN];
   $('sign-in').hidden = true;
   $('board').hidden = $('sign-out').hidden = false;
@@ -333,8 +355,8 @@ function signOut(why) {
 function fail(error) {
   if (error.status === 401 || error.status === 403) return signOut(error.message);
   if (error.status === 503 && sessionStorage[WORKED] !== sessionStorage[TOKEN]) {
-    return signOut(`This token could not be checked (${error.message}). Without a leader, only a token that this ` +
-      'controller already knows works, so look for a typing mistake.');
+    return signOut(`This token could not be checked (${error.message}). Until this controller has caught up, ` +
+      'only a token that it already knows works. Look for a typing mistake, and try again.');
   }
   $('board').className = 'stale';
   say('bad', error.status ? error.message : 'This input controller is not answering. Retrying.');
@@ -362,7 +384,7 @@ async function poll() {
 function point(name) {
   pointed = name;
   const entry = lagging.get(name);
-  const state = !entry ? unlisted(name) : entry.since && !entry.unknown ? `lags since ${since(entry.since)}` : entry.reason;
+  const state = !entry ? unlisted(name) : entry.since && !entry.unknown ? `lags since ${since(began(entry))}` : entry.reason;
   write($('pointed'), name === undefined ? '' : `${name}: ${state}`);
 }
 

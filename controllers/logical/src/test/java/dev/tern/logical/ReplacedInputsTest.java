@@ -37,7 +37,7 @@ class ReplacedInputsTest {
     Input(Member self) {
       desk = new MapDesk(self);
       host = world.host(self.name());
-      Loop loop = desk.sharing(host.newLoop("groups"));
+      Loop loop = desk.sharing(host.newLoop("groups"), Layer.LOGICAL);
       loop.execute(() -> Links.serve(loop, FILE.endpoint(self, Member.Service.GROUPS), () -> this));
     }
 

@@ -309,7 +309,11 @@ final class RolloutStory {
   private void oldTierIsLost() {
     boolean stopped = state().matches("halted|back");
     mayHurryUntil = stopped ? mayHurryUntil : NEVER;
+    boolean halted = state().equals("halted") && shown().path("wave").asInt() > 0;
     killOrPause(cluster.old.chassis());
+    if (halted && cluster.hosts.get(cluster.old.chassis().getFirst()).paused()) {
+      admissionSeesTheOldTier();
+    }
     run(3);
     if (stopped) {
       cluster.filed = cluster.fresh;
@@ -325,6 +329,20 @@ final class RolloutStory {
     }
     mend();
     mayHurryUntil = Math.min(mayHurryUntil, world.nanoTime());
+  }
+
+  private void admissionSeesTheOldTier() {
+    save(port(0));
+    world.run(ofMillis(500));
+    long group = cluster.log.group();
+    anyMember()
+        .input
+        .installs
+        .progress(
+            (_, reporters) ->
+                assertThat(reporters)
+                    .as("The new tier hides no backlog of the old one")
+                    .allMatch(it -> it.written() < group));
   }
 
   private void operatorHalts() {

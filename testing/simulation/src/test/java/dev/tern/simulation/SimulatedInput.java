@@ -10,9 +10,10 @@ import dev.tern.node.Host;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
+import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapDesk;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 
 /** An input controller's real state machine, publisher and install tracker, over a given log. */
 final class SimulatedInput {
@@ -45,10 +46,10 @@ final class SimulatedInput {
     }
     MapDesk desk =
         log.map == null ? null : new SimulatedPlacer(applier, self, log, () -> !cutFromLeader).desk;
-    UnaryOperator<Loop> sharing = desk == null ? loop -> loop : desk::sharing;
+    BiFunction<Loop, Layer, Loop> sharing = desk == null ? (loop, _) -> loop : desk::sharing;
     publisher =
         new GroupPublisher(
-            sharing.apply(host.newLoop("groups")),
+            sharing.apply(host.newLoop("groups"), Layer.LOGICAL),
             cluster.endpoint(self, Service.GROUPS),
             cluster.tuning(),
             machine,
@@ -56,7 +57,7 @@ final class SimulatedInput {
             host.newLoop("background"),
             () -> !cutFromLeader || awaitsElection);
     publisher.restart();
-    installsLoop = sharing.apply(host.newLoop("installs"));
+    installsLoop = sharing.apply(host.newLoop("installs"), Layer.CHASSIS);
     installs = new Installs(installsLoop, machine::appliedLog, this::askLeader);
     publisher.switchesAt(installs::switchesAt);
     if (desk != null) {

@@ -240,6 +240,33 @@ class StatusPageTruthTest {
   }
 
   @Test
+  void aLeaderWithoutAMajorityIsNotSaidToSave() {
+    editStatus("status.saving = false");
+    browser.awaitText("#verdict", "changes are not being saved");
+  }
+
+  @Test
+  void aChangeThatASwitchLacksDoesNotMoveTheTimeAtWhichItWentAway() {
+    editStatus(
+        """
+        status.lagging_switches = [{name: 'hv-0', reason: 'away',
+          noticed: '2001-06-15T12:00:00Z', since: '2002-06-15T12:00:00Z'}]""");
+    browser.awaitText("#lagging", "hv-0 2001-06-1");
+  }
+
+  @Test
+  void aNarrowScreenShowsTheListsWhole() {
+    browser.driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 320, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    Object cut =
+        browser.driver.executeScript(
+            "const zones = document.getElementById('zones'); return zones.scrollWidth > zones.clientWidth");
+    browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    assertThat(cut).isEqualTo(false);
+  }
+
+  @Test
   void noTextMovesTheMapOrWidensThePage() {
     editStatus("status.lagging_switches = [{name: 'hv-0', reason: 'a long reason '.repeat(20)}]");
     choose(Keys.HOME, Keys.RIGHT);

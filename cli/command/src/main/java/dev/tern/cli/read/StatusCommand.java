@@ -5,9 +5,12 @@ import dev.tern.cli.common.OutputOptions;
 import dev.tern.cli.common.TextTable;
 import dev.tern.client.TernClient;
 import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -154,14 +157,19 @@ public final class StatusCommand implements Callable<Integer> {
         .forEach(
             each ->
                 switches.row(
-                    cell(each, "name"),
-                    lag(status, each),
-                    cell(each, each.has("since") ? "since" : "noticed"),
-                    cell(each, "reason")));
+                    cell(each, "name"), lag(status, each), began(each), cell(each, "reason")));
     switches.print(out);
     if (lagging.size() > MOST_SWITCHES_SHOWN) {
       out.println("and " + (lagging.size() - MOST_SWITCHES_SHOWN) + " more; -o json lists them");
     }
+  }
+
+  private static String began(JsonNode lagging) {
+    return Stream.of("since", "noticed")
+        .filter(lagging::hasNonNull)
+        .map(field -> cell(lagging, field))
+        .min(Comparator.comparing(Instant::parse))
+        .orElse("-");
   }
 
   /** Admission's limit at the controller that answers. */

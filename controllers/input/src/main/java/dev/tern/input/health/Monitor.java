@@ -143,9 +143,7 @@ public final class Monitor {
   private void weigh(InstallStatus status, HeardSwitches hearing) {
     foreign = foreign.after(status, hearing, state.group());
     deaf = !status.knowsAll();
-    orphans =
-        status.anyOrphaned()
-            || new ChassisProgress(status.reporters()).newerRelease().anyShardCutOff();
+    orphans = status.anyOrphaned();
     lagDates.follow(status);
     health = new SwitchHealth(status.lagging(), configuration::switches);
     InputMetrics.LAGGING.set((double) health.lagging());
@@ -252,6 +250,10 @@ public final class Monitor {
         (_, reporters) -> answer.accept(new ChassisProgress(reporters).unservedShards(1) == 0));
   }
 
+  public TiersInUse tiersInUse(List<InstallStatus.Reporter> reporters) {
+    return TiersInUse.of(installs.releases.inUse(), reporters, state.history(), cluster.nanoTime());
+  }
+
   private void measure(long installedThrough, List<InstallStatus.Reporter> reporters) {
     var progress = new ChassisProgress(reporters);
     int chassisShards = cluster.controllers().map().chassis().size();
@@ -276,9 +278,9 @@ public final class Monitor {
       InputMetrics.LIMITED_BY.labelValues(stage.toString()).set(stage == limit.stage() ? 1 : 0);
     }
     long age = progress.ageNanos(state.history(), now);
-    InputMetrics.BACKLOG_AGE.set(
-        Math.max(age, progress.newerRelease().ageNanos(state.history(), now)) / 1e9);
-    InputMetrics.UNSERVED.set(Math.max(unserved, orphans ? 1 : 0));
+    TiersInUse tiers = tiersInUse(reporters);
+    InputMetrics.BACKLOG_AGE.set(Math.max(age, tiers.ageNanos()) / 1e9);
+    InputMetrics.UNSERVED.set(Math.max(unserved, orphans || tiers.anyUnserved() ? 1 : 0));
     InputMetrics.COMMITTED.set((double) state.group());
     InputMetrics.INSTALLED.set((double) installs.installedOnAll());
     InputMetrics.SWITCHES.set(state.switches());

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * or failed only on a majority's word. One thread calls {@link #review} at a time.
  */
 final class Pilot {
+  static final String BY_OPERATOR = "an operator said so";
+
   /** Chassis nodes pass on a rollout that the log has lost as soon as they have linked. */
   private static final long BEGIN_NANOS = MILLISECONDS.toNanos(400);
 
@@ -303,7 +305,7 @@ final class Pilot {
               ? "the rollout is over, and the old tier has been retired"
               : "the rollout is over, and a tier of release 0.7.0 takes no switch back");
     }
-    return rollout.stop("an operator said so");
+    return rollout.stop(BY_OPERATOR);
   }
 
   private static Refusal noRollout() {

@@ -38,11 +38,23 @@ public record RolloutStatus(
   /**
    * The part of it that the cluster's status has.
    *
-   * @param unfinished by key, why each switch is yet to be done with
+   * @param unfinished by key, each switch that is yet to be done with
+   * @param needsOldTier some switches are to keep the old rules, or to get them back
    */
-  public record Brief(@Nullable String summary, Map<Integer, String> unfinished) {
-    public static final Brief NONE = new Brief(null, Map.of());
+  public record Brief(
+      @Nullable String summary,
+      @Nullable String state,
+      Map<Integer, Unfinished> unfinished,
+      boolean needsOldTier) {
+    public static final Brief NONE = new Brief(null, null, Map.of(), false);
   }
+
+  /**
+   * Why the status lists a switch that may be well.
+   *
+   * @param rules {@code old} or {@code new}
+   */
+  public record Unfinished(String rules, String reason) {}
 
   static RolloutStatus of(@Nullable Rollout rollout, Scene scene) {
     List<Integer> running = scene.releases().stream().map(Release::rules).toList();
@@ -81,7 +93,7 @@ public record RolloutStatus(
     int waves = rollout.open() ? new Waves(scene).count(wave, rollout.moved()) : wave;
     return new RolloutStatus(
         rollout.phase().toString(),
-        summary(rollout, waves, onNew.size(), scene.switches().size(), moving),
+        summary(rollout, waves, count(onNew, unknown, scene), moving),
         running,
         rollout.from(),
         rollout.to(),
@@ -97,10 +109,16 @@ public record RolloutStatus(
         unknown);
   }
 
-  private static String summary(
-      Rollout rollout, int waves, int onNew, int all, List<String> moving) {
+  private static String count(List<String> onNew, List<String> unknown, Scene scene) {
+    return " %d of %d switches have the new rules%s."
+        .formatted(
+            onNew.size(),
+            scene.switches().size(),
+            unknown.isEmpty() ? "" : ", and " + unknown.size() + " more may have");
+  }
+
+  private static String summary(Rollout rollout, int waves, String count, List<String> moving) {
     int wave = rollout.wave().number();
-    String count = " %d of %d switches have the new rules.".formatted(onNew, all);
     String rules = "The rollout from rules %d to %d ".formatted(rollout.from(), rollout.to());
     return rules
         + switch (rollout.phase()) {
@@ -133,7 +151,7 @@ public record RolloutStatus(
       return Brief.NONE;
     }
     Release fresh = scene.release(rollout.to());
-    Map<Integer, String> unfinished = new HashMap<>();
+    Map<Integer, Unfinished> unfinished = new HashMap<>();
     if (rollout.phase() != Phase.DONE && fresh != null && fresh.loaded()) {
       String waiting =
           "holds the rules of an older release; "
@@ -142,12 +160,14 @@ public record RolloutStatus(
                   : "the rollout has stopped");
       for (Switch each : scene.switches()) {
         if (rollout.wave().switches().contains(each.key())) {
-          unfinished.put(each.key(), "has the new rules; its wave has yet to pass");
+          unfinished.put(
+              each.key(), new Unfinished("new", "has the new rules; its wave has yet to pass"));
         } else if (!rollout.moved().contains(each.key())) {
-          unfinished.put(each.key(), waiting);
+          unfinished.put(each.key(), new Unfinished("old", waiting));
         }
       }
     }
-    return new Brief(of(rollout, scene).summary, unfinished);
+    RolloutStatus whole = of(rollout, scene);
+    return new Brief(whole.summary, whole.state, unfinished, rollout.phase() != Phase.DONE);
   }
 }

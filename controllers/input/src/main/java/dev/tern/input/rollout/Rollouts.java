@@ -13,6 +13,7 @@ import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.confirm.tier.Presence;
 import dev.tern.confirm.tier.Release;
 import dev.tern.consensus.ReplicatedLog;
+import dev.tern.input.clock.Attempts;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.http.ApiException;
@@ -63,7 +64,7 @@ public final class Rollouts {
   private final Executor worker;
   private final RolloutStore store;
   private final Pilot pilot;
-  private CompletableFuture<?> underWay = completedFuture(true);
+  private final Attempts attempts = new Attempts("the review of the rollout");
   private Set<Integer> heard = Set.of();
   private Set<Integer> fit = Set.of();
 
@@ -136,8 +137,8 @@ public final class Rollouts {
     lastReleases = releases;
     heard = rulesOf(releases.stream());
     fit = rulesOf(releases.stream().filter(it -> Soundness.fit(it, rollout, releases)));
-    if (underWay.isDone()) {
-      underWay = review(rollout, releases);
+    if (attempts.idle()) {
+      attempts.add(review(rollout, releases));
     }
   }
 
@@ -226,13 +227,22 @@ public final class Rollouts {
             });
   }
 
-  /** For the cluster's status. It is empty while only the release that has the switches runs. */
+  /**
+   * For the cluster's status. It is empty while only the release that has the switches runs, unless
+   * the other has failed.
+   */
   public CompletableFuture<RolloutStatus.Brief> brief() {
     return releases()
         .thenCompose(
             releases -> {
               Rollout rollout = store.get();
+              boolean failed =
+                  rollout != null
+                      && rollout.stopped()
+                      && !rollout.reason().equals(Pilot.BY_OPERATOR);
               return Pilot.atRest(rollout, releases)
+                      && !failed
+                      && (rollout == null || !rollout.open())
                   ? completedFuture(RolloutStatus.Brief.NONE)
                   : scene(releases, completedFuture(lastNetworks))
                       .thenApply(scene -> RolloutStatus.brief(rollout, scene));

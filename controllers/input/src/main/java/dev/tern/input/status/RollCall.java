@@ -45,12 +45,12 @@ public record RollCall(
         .put(ControllerLayout.ZONE, controllers.file().member(controllers.self()).zoneOrHost());
   }
 
-  /** The reports of the other controllers that answer, by name. It ends on the worker. */
-  CompletableFuture<Map<String, JsonNode>> ask(List<Member> inputs) {
+  /** The reports of these and of the map's controllers, if they answer. It ends on the worker. */
+  CompletableFuture<Map<String, JsonNode>> ask(List<Member> others) {
     Map<String, CompletableFuture<Optional<JsonNode>>> reports = new HashMap<>();
     return CompletableFuture.supplyAsync(
             () -> {
-              Stream.concat(inputs.stream(), controllers.lower().stream())
+              Stream.concat(others.stream(), controllers.lower().stream())
                   .filter(member -> !member.name().equals(controllers.self()))
                   .forEach(member -> reports.put(member.name(), probes.ask(member)));
               return reports.values().toArray(CompletableFuture[]::new);

@@ -2,12 +2,10 @@ package dev.tern.input.status;
 
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.tier.InstallStatus;
-import dev.tern.input.admission.ChassisProgress;
 import dev.tern.input.health.Monitor;
 import dev.tern.input.health.NodeProbes;
 import dev.tern.input.health.OverdueSwitches;
 import dev.tern.input.health.Timeline;
-import dev.tern.input.http.Deadlines;
 import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.AppliedState;
@@ -20,6 +18,8 @@ import dev.tern.model.Resource;
 import dev.tern.node.Member;
 import dev.tern.node.http.Response;
 import dev.tern.node.map.Layer;
+import dev.tern.node.map.MapDesk;
+import dev.tern.node.map.ShardMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -43,6 +43,7 @@ public record StatusRoutes(
     NodeProbes probes,
     Timeline timeline,
     RollCall roll,
+    MapDesk desk,
     Rollouts rollouts,
     Supplier<CompletableFuture<Integer>> unheardLogicalShards,
     Workers workers) {
@@ -51,7 +52,9 @@ public record StatusRoutes(
    * The groups are null where nothing but this node's own disk speaks for them.
    *
    * @param atLeast no input controller that serves is heard, so groups and lags may be too low
-   * @param installing some replica of every logical and chassis shard is at work, in some tier
+   * @param installing some replica of every logical and chassis shard is at work, in each tier that
+   *     is to have switches
+   * @param saving most input controllers serve, and are in touch
    */
   record Status(
       String node,
@@ -60,6 +63,7 @@ public record StatusRoutes(
       @Nullable Long committed,
       @Nullable Long installed,
       boolean atLeast,
+      boolean saving,
       boolean installing,
       int switches,
       long switchesChanged,
@@ -69,6 +73,7 @@ public record StatusRoutes(
       List<FormerDatapath> formerDatapaths,
       List<String> advice,
       @Nullable String rollout,
+      @Nullable String rolloutState,
       SurvivalForecast survives,
       List<ZoneStatus> zones,
       List<ControllerLayout.Runners> shards) {}
@@ -111,11 +116,18 @@ public record StatusRoutes(
   private CompletableFuture<Response> status() {
     long askedAt = state.group();
     List<Member> inputs = roll.controllers().inputs();
+    List<Member> asked =
+        Stream.concat(inputs.stream(), secondTier().stream().map(ShardMap.Node::member)).toList();
     return rollouts
         .brief()
         .thenCompose(
             rollout ->
-                roll.ask(inputs).thenCompose(answers -> status(inputs, answers, rollout, askedAt)));
+                roll.ask(asked).thenCompose(answers -> status(inputs, answers, rollout, askedAt)));
+  }
+
+  /** The nodes of a release that is to have switches, and that the map lacks. */
+  private List<ShardMap.Node> secondTier() {
+    return desk.beside(roll.controllers().map(), installs.releases.inUse());
   }
 
   private CompletableFuture<Response> status(
@@ -191,14 +203,6 @@ public record StatusRoutes(
     return report.path("shards").valueStream().anyMatch(it -> !it.path("loaded").asBoolean(false));
   }
 
-  /** In an upgrade the old tier still answers, but does not serve the switches that it has lost. */
-  private boolean newerTierHasFailed(InstallStatus heard) {
-    ChassisProgress newer = new ChassisProgress(heard.reporters()).newerRelease();
-    return heard.anyOrphaned()
-        || newer.anyShardCutOff()
-        || newer.ageNanos(state.history(), System.nanoTime()) > Deadlines.PROMISE;
-  }
-
   /** Late in a resize or an upgrade, the tier that works is not yet in the map. */
   private CompletableFuture<Boolean> anotherTierWorks(InstallStatus heard) {
     Set<String> named =
@@ -240,22 +244,29 @@ public record StatusRoutes(
       for (Member each : roll.controllers().map().members(layer)) {
         nodes.add(node(each, layer.toString(), spread, reports, from));
       }
+      secondTier().stream()
+          .filter(each -> each.layer() == layer)
+          .forEach(each -> nodes.add(node(each.member(), layer.toString(), spread, reports, from)));
     }
     monitor.lagDates().follow(heard);
     var switches = new SwitchListing(heard, configuration, monitor.lagDates());
-    boolean stranded = newerTierHasFailed(heard);
+    boolean stranded = heard.anyOrphaned() || monitor.tiersInUse(heard.reporters()).stalled();
     boolean lacksShard = stranded || !spread.installs(_ -> true);
-    boolean replaced = lacksShard && anotherTierWorks && !stranded;
+    boolean replaced = lacksShard && anotherTierWorks && !stranded && !rollout.needsOldTier();
     List<Lagging> lagging =
-        switches.lagging(
-            overdue, rollout.unfinished(), committed, Math.max(installed, heard.installed()));
+        switches.lagging(overdue, rollout, committed, Math.max(installed, heard.installed()));
     SurvivalForecast survival =
         replaced || RollCall.superseded(roll.controllers().map(), heard)
             ? SurvivalForecast.UNKNOWN
             : SurvivalForecast.of(spread);
     List<String> advice =
         new ArrayList<>(
-            OperatorAdvice.on(nodes, outage, lacksShard, replaced, monitor.unwitnessed()));
+            OperatorAdvice.on(
+                replaced ? ofMap(nodes) : nodes,
+                outage,
+                lacksShard,
+                replaced,
+                monitor.unwitnessed()));
     advice.addAll(OperatorAdvice.onDisks(spread));
     OperatorAdvice.onUnknownSwitches(configuration.unknownSwitches()).ifPresent(advice::add);
     OperatorAdvice.onZones(spread, survival).ifPresent(advice::add);
@@ -266,6 +277,7 @@ public record StatusRoutes(
         committed,
         outage && installed == 0 ? null : installed,
         outage,
+        spread.saves(_ -> true),
         !lacksShard || replaced,
         state.switches(),
         state.switchesChanged(),
@@ -275,12 +287,20 @@ public record StatusRoutes(
         switches.formerDatapaths(),
         advice,
         rollout.summary(),
+        rollout.state(),
         survival,
         ZoneStatus.of(
             spread.places().stream().filter(it -> !roll.controllers().map().drained(it.name())),
             configuration.switches(),
             lagging),
         spread.shards());
+  }
+
+  private List<Node> ofMap(List<Node> nodes) {
+    ShardMap map = roll.controllers().map();
+    return nodes.stream()
+        .filter(it -> it.role().equals("input") || map.node(it.name()).isPresent())
+        .toList();
   }
 
   private static long highest(List<JsonNode> reports, String field) {

@@ -7,11 +7,12 @@ import dev.tern.confirm.tier.Shortfalls;
 import dev.tern.input.health.LagDates;
 import dev.tern.input.health.SwitchHealth;
 import dev.tern.input.replica.Configuration;
+import dev.tern.input.rollout.RolloutStatus.Brief;
+import dev.tern.input.rollout.RolloutStatus.Unfinished;
 import dev.tern.model.Resource;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,6 +31,7 @@ final class SwitchListing {
    * @param since when the oldest change that it lacks was saved, if that is still known
    * @param noticed when this controller saw it go from sound to listed, if it did
    * @param away whether it is known that no replica reaches it
+   * @param rolloutRules see {@link Unfinished#rules}; null unless it is listed only for a rollout
    */
   record Lagging(
       String name,
@@ -40,7 +42,18 @@ final class SwitchListing {
       @Nullable String since,
       @Nullable String noticed,
       boolean away,
-      boolean deleted) {}
+      boolean deleted,
+      @Nullable String rolloutRules) {
+    /** One of which nothing is known. */
+    static Lagging unknown(String name, @Nullable Long lag, String reason, @Nullable String since) {
+      return new Lagging(name, lag, reason, true, null, since, null, false, false, null);
+    }
+
+    static Lagging inRollout(String name, Unfinished why) {
+      return new Lagging(
+          name, 0L, why.reason(), false, null, null, null, false, false, why.rules());
+    }
+  }
 
   /** A datapath that was never emptied, of a switch that now has another at the same address. */
   record FormerDatapath(String name, @Nullable String datapathId) {}
@@ -80,28 +93,20 @@ final class SwitchListing {
    * No news of a switch is good news only while its chassis shard is heard, and is not in arrears.
    */
   List<Lagging> lagging(
-      Int2LongMap overdue,
-      Map<Integer, String> inRollout,
-      @Nullable Long committed,
-      long installed) {
+      Int2LongMap overdue, Brief rollout, @Nullable Long committed, long installed) {
     var byKey = new TreeMap<Integer, Lagging>();
     for (Resource node : registered) {
       int key = node.key();
       if (overdue.containsKey(key)) {
         Long lag = lag(configuration, committed, Math.max(installed, overdue.get(key) - 1));
-        byKey.put(
-            key, new Lagging(node.name(), lag, WAITING, true, null, null, null, false, false));
+        byKey.put(key, Lagging.unknown(node.name(), lag, WAITING, null));
       } else if (!heard.knows(key)) {
         Long lag =
             lag(configuration, committed, Math.max(installed, shortfalls.confirmedThrough(key)));
         String since = savedAt(key, shortfalls.lacksFrom(key));
-        byKey.put(
-            key, new Lagging(node.name(), lag, UNKNOWN, true, null, since, null, false, false));
-      } else if (inRollout.containsKey(key)) {
-        byKey.put(
-            key,
-            new Lagging(
-                node.name(), 0L, inRollout.get(key), false, null, null, null, false, false));
+        byKey.put(key, Lagging.unknown(node.name(), lag, UNKNOWN, since));
+      } else if (rollout.unfinished().containsKey(key)) {
+        byKey.put(key, Lagging.inRollout(node.name(), rollout.unfinished().get(key)));
       }
     }
     long written =
@@ -126,22 +131,28 @@ final class SwitchListing {
   private Lagging lagging(
       LaggingSwitch entry, String reason, @Nullable Long committed, long installed, long written) {
     boolean unknown = entry.firstLacking() == 0;
+    // A release does not see what the switch has confirmed to another.
+    long first =
+        entry.deleted()
+            ? entry.firstLacking()
+            : Math.max(entry.firstLacking(), shortfalls.installed() + 1);
     long reached =
         unknown
             ? Math.max(installed, shortfalls.confirmedThrough(entry.key()))
             : entry.lacks().isEmpty()
                 ? Math.clamp(heard.spokenThrough().get(entry.key()), installed, written)
-                : entry.firstLacking() - 1;
+                : first - 1;
     return new Lagging(
         entry.name(),
         lag(configuration, committed, reached),
         entry.deleted() && names.contains(entry.name()) ? ofFormerDatapath(entry, reason) : reason,
         unknown,
         hex(entry.foreignCluster()),
-        savedAt(entry.key(), unknown ? shortfalls.lacksFrom(entry.key()) : entry.firstLacking()),
+        savedAt(entry.key(), unknown ? shortfalls.lacksFrom(entry.key()) : first),
         Objects.toString(dates.noticed(entry.key()), null),
         heard.presence(entry.key()) == Presence.AWAY,
-        entry.deleted());
+        entry.deleted(),
+        null);
   }
 
   private static String ofFormerDatapath(LaggingSwitch entry, String reason) {

@@ -25,7 +25,9 @@ record ZoneStatus(
       Stream<Resource> switches,
       List<Lagging> lagging) {
     Map<String, Lagging> listed = new HashMap<>();
-    lagging.forEach(it -> listed.put(it.name(), it));
+    lagging.stream()
+        .filter(it -> it.rolloutRules() == null)
+        .forEach(it -> listed.put(it.name(), it));
     var zones = new TreeMap<String, ZoneStatus>(String.CASE_INSENSITIVE_ORDER);
     Stream.concat(
             controllers.map(it -> new ZoneStatus(it.zone(), 1, it.serving() ? 1 : 0, 0, 0, 0)),

@@ -73,7 +73,7 @@ class PlacerTest {
   private void startInput(ClusterFile file, Member self, MapView maps) {
     var desk = new MapDesk(self);
     desks.put(self.name(), desk);
-    Loop loop = desk.sharing(restart(self.name()));
+    Loop loop = desk.sharing(restart(self.name()), Layer.LOGICAL);
     for (Service service : List.of(Service.GROUPS, Service.CONFIRMATIONS)) {
       var _ = new StreamPort(loop, file.endpoint(self, service));
     }

@@ -2,6 +2,7 @@ package dev.tern.input.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.input.rollout.RolloutStatus.Unfinished;
 import dev.tern.input.status.SwitchListing.Lagging;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
@@ -19,8 +20,9 @@ class ZoneStatusTest {
             .map(name -> new Switch(1, name, 1, address, 1, 1, 1, 0, false, null, "east"));
     var lagging =
         List.of(
-            new Lagging("late", 1L, "", false, null, null, null, false, false),
-            new Lagging("unheard", 1L, "", true, null, null, null, false, false));
+            new Lagging("late", 1L, "", false, null, null, null, false, false, null),
+            Lagging.inRollout("well", new Unfinished("old", "")),
+            Lagging.unknown("unheard", 1L, "", null));
     assertThat(ZoneStatus.of(Stream.empty(), switches, lagging))
         .containsExactly(new ZoneStatus("east", 0, 0, 3, 2, 1));
   }

@@ -125,29 +125,43 @@ public final class MixedReleases {
 
   /**
    * How far the old tier has written, while it has switches of its own; else {@link
-   * Long#MAX_VALUE}. A new tier with few switches must not hide that the old one is overloaded. The
-   * measure of 0.7.0 stands still once that has lost most switches, so after the first wave it goes
-   * by what its own switches have confirmed.
+   * Long#MAX_VALUE}. A new tier with few switches must not hide that the old one is overloaded.
    */
   long writtenByOldTier() {
     Rollout now = rollout;
     if (now == null || !now.open()) {
       return Long.MAX_VALUE;
     }
-    boolean stands = !now.reversible() && now.wave().number() > 1;
     return tiers
         .all()
         .flatMapToLong(
             each ->
                 Tiers.heard(each)
                     .filter(voice -> Tiers.rulesVersion(voice) == now.from())
-                    .map(Voice::view)
-                    .filter(view -> !view.progress().cutOff() && (stands || !view.starting()))
-                    .mapToLong(stands ? ReplicaView::promptFrontier : ReplicaView::written)
+                    .filter(voice -> !voice.view().progress().cutOff() && !starting(voice))
+                    .mapToLong(this::written)
                     .max()
                     .stream())
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** The replica's {@link ReplicaView#written}, or else what its own switches have confirmed. */
+  long written(Voice voice) {
+    return writtenStands(voice) ? voice.view().promptFrontier() : voice.view().written();
+  }
+
+  private boolean starting(Voice voice) {
+    return !writtenStands(voice) && voice.view().starting();
+  }
+
+  /** That of 0.7.0 stands still at the switches that it has lost, once they are many. */
+  private boolean writtenStands(Voice voice) {
+    Rollout now = rollout;
+    return now != null
+        && now.open()
+        && !now.reversible()
+        && Tiers.rulesVersion(voice) == now.from();
   }
 
   /** Whether it is of the release that a rollout brings. */

@@ -147,7 +147,9 @@ public record Overview(Tiers tiers) {
         voice.shard().count(),
         ours(view),
         !view.fresh(),
-        tiers.releases.incoming(voice) ? Math.min(view.written(), byOldTier) : view.written(),
+        tiers.releases.incoming(voice)
+            ? Math.min(view.written(), byOldTier)
+            : tiers.releases.written(voice),
         Math.max(0, view.frontier()),
         view.head(),
         view.progress().whole(),

@@ -14,7 +14,9 @@ import dev.tern.node.Member;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,7 @@ public final class MapDesk {
   private static final class Caller {
     final Door door;
     @Nullable Line line;
+    @Nullable Member address;
     long heardAt;
     long steadyFrom;
     long steadyAt;
@@ -54,6 +57,10 @@ public final class MapDesk {
       this.door = door;
       heardAt = door.now;
       steadyAt = door.now;
+    }
+
+    int rules() {
+      return beat.readiness().rules();
     }
   }
 
@@ -69,9 +76,9 @@ public final class MapDesk {
     this.self = self;
   }
 
-  /** The same loop, but each port that is opened on it also takes map links. */
-  public Loop sharing(Loop loop) {
-    var door = new Door(loop);
+  /** The same loop, but each port that is opened on it also takes map links, from this layer. */
+  public Loop sharing(Loop loop, Layer callers) {
+    var door = new Door(loop, callers);
     loop.execute(() -> loop.every(TICK_NANOS, door::tick));
     return door;
   }
@@ -143,6 +150,23 @@ public final class MapDesk {
     return lines.stream().flatMap(line -> Stream.ofNullable(line.address)).toList();
   }
 
+  /**
+   * The nodes of a second tier that have called, also those that have since stopped.
+   *
+   * @param inUse the rules versions of the releases that are wanted; not the map's own, though
+   */
+  public synchronized List<ShardMap.Node> beside(ShardMap map, List<Integer> inUse) {
+    Set<Integer> wanted = new HashSet<>(inUse);
+    callers.forEach((name, known) -> map.node(name).ifPresent(_ -> wanted.remove(known.rules())));
+    List<ShardMap.Node> found = new ArrayList<>();
+    for (Caller known : new TreeMap<>(callers).values()) {
+      if (known.address != null && wanted.contains(known.rules())) {
+        found.add(new ShardMap.Node(known.address, known.door.layer, false, false));
+      }
+    }
+    return found;
+  }
+
   /** Whether a node that runs and is in reach may have yet to call. */
   public synchronized boolean justOpened() {
     return openNanos < REDIALING_NANOS;
@@ -167,9 +191,11 @@ public final class MapDesk {
   /** Its time stands still with its loop, so a process that was paused blames no node. */
   private final class Door implements Loop {
     final Loop loop;
+    final Layer layer;
     long now;
 
-    Door(Loop loop) {
+    Door(Loop loop, Layer layer) {
+      this.layer = layer;
       this.loop = loop;
     }
 
@@ -290,6 +316,7 @@ public final class MapDesk {
           known.workFrom = now;
         }
         known.line = this;
+        known.address = address;
         known.heardAt = now;
         known.beat = beat;
       }

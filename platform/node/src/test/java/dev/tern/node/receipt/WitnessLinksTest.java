@@ -14,6 +14,7 @@ import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Tuning;
 import dev.tern.node.Wire;
+import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapDesk;
 import dev.tern.node.map.MapLinks;
 import dev.tern.node.map.ShardMap;
@@ -318,7 +319,7 @@ class WitnessLinksTest {
     var respelled = new Member("a", "alias", filed.port());
     var desk = new MapDesk(respelled);
     desk.offer(ShardMap.of(CLUSTER).numbered(1), true, List.of());
-    Loop loop = desk.sharing(giver.host.newLoop("groups"));
+    Loop loop = desk.sharing(giver.host.newLoop("groups"), Layer.LOGICAL);
     loop.execute(
         () -> Links.serve(loop, CLUSTER.endpoint(filed, Member.Service.GROUPS), Deaf::new));
     world.run(Duration.ofSeconds(2));
