@@ -50,9 +50,11 @@ public final class Attempts {
     return underWay.isDone();
   }
 
-  public synchronized void add(CompletableFuture<?> attempt) {
+  /** What it gives ends once the next may begin. */
+  public synchronized CompletableFuture<?> add(CompletableFuture<?> attempt) {
     turns = 0;
     underWay = attempt.whenComplete((_, failure) -> ended(failure));
+    return underWay;
   }
 
   /** A failure that repeats is logged once. */

@@ -127,7 +127,7 @@ public final class FinishedMigrations implements Consumer<Group> {
     }
     List<Moved> some = nextInTurn();
     if (!some.isEmpty()) {
-      attempts.add(
+      CompletableFuture<?> attempt =
           waits
               .health()
               .ifOnDuty(
@@ -146,15 +146,17 @@ public final class FinishedMigrations implements Consumer<Group> {
                                                       waits,
                                                       changes,
                                                       worker))
-                                          .toArray(CompletableFuture[]::new)))));
+                                          .toArray(CompletableFuture[]::new))));
       var _ =
-          underWay.thenAcceptAsync(
-              _ -> {
-                if (some.size() == MOST_AT_ONCE && some.stream().anyMatch(this::hasGoneOn)) {
-                  review(configuration, waits, changes, worker, loop);
-                }
-              },
-              loop);
+          attempts
+              .add(attempt)
+              .thenAcceptAsync(
+                  _ -> {
+                    if (some.size() == MOST_AT_ONCE && some.stream().anyMatch(this::hasGoneOn)) {
+                      review(configuration, waits, changes, worker, loop);
+                    }
+                  },
+                  loop);
     }
   }
 
