@@ -212,7 +212,6 @@ class InstallTest {
   }
 
   @Test
-  @KnownBug("standby-writes-over-a-put-back-table")
   void aStandbyThatIsBehindWritesNoOlderGroupOverATableThatWasPutBack() {
     var saved = bed.machine(1).saveByHand();
     bed.world.cut("chassis-1", "logical-0");
@@ -225,7 +224,60 @@ class InstallTest {
     bed.until(() -> bed.machine(1).version().group() == held);
     List.of("logical-0", "chassis-0").forEach(name -> bed.hosts.get(name).kill());
     bed.machine(1).replaceByHand(saved);
+    bed.world.run(ofSeconds(10));
+  }
+
+  /** The table is put back to just where the standby is, and its next group is not the last. */
+  private void putBackToTheStandbysGroup(boolean twinReports) {
+    bed.world.cut("chassis-1", "logical-0");
+    bed.world.cut("chassis-0", "logical-1");
+    bed.plug(7, 1, 71);
+    bed.converge();
+    bed.world.run(ofSeconds(5));
+    var saved = bed.machine(1).saveByHand();
+    bed.hosts.get("logical-1").pause();
+    if (!twinReports) {
+      bed.world.cutOneWay("chassis-0", "chassis-1");
+    }
+    bed.plug(7, 1, 72);
+    bed.starve("logical-1");
+    long held = bed.plug(7, 1, 73);
+    bed.until(() -> bed.machine(1).version().group() == held);
+    bed.world.run(ofMillis(20));
+    List.of("logical-0", "chassis-0").forEach(name -> bed.hosts.get(name).kill());
+    bed.machine(1).replaceByHand(saved);
+    bed.hosts.get("logical-1").resume();
+  }
+
+  @Test
+  void norOneThatIsOlderThanItsTwinHasReported() {
+    putBackToTheStandbysGroup(true);
+    bed.world.run(ofSeconds(10));
+  }
+
+  @Test
+  @KnownBug("standby-writes-over-a-put-back-table")
+  void norOneThatIsOlderThanItsTwinHadYetToReport() {
+    putBackToTheStandbysGroup(false);
     KnownBugs.demand(() -> bed.world.run(ofSeconds(10)));
+  }
+
+  @Test
+  void aStandbyThatWakesAloneConfirmsNothingOnATableThatWasEditedMeanwhile() {
+    bed.plug(7, 1, 71);
+    bed.converge();
+    bed.world.run(ofSeconds(5));
+    bed.hosts.get("chassis-0").pause();
+    bed.world.run(ofMillis(50));
+    bed.hosts.get("chassis-1").kill();
+    bed.editedByHand = true;
+    bed.machine(1).addByHand(STRAY);
+    bed.machine(1).dumpsTake(ofMillis(200));
+    long group = bed.plug(7, 1, 72);
+    bed.world.run(ofSeconds(3));
+    bed.hosts.get("chassis-0").resume();
+    bed.install(group, 7);
+    assertThat(bed.machine(1).rules()).isEqualTo(bed.plan().rulesOn(1));
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tern.chassis.drive;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.chassis.session.Sessions;
 import dev.tern.chassis.session.Stage;
@@ -82,6 +83,11 @@ public final class Driver {
   /** A busy driver gets few ticks. If they are further apart than this, it has stood still. */
   private static final long LONGEST_TICK_NANOS = 5 * ChassisTimings.TICK_NANOS;
 
+  private static final long STANDSTILL_NANOS = SECONDS.toNanos(1);
+
+  /** A twin that fell silent during a standstill is found absent within this. */
+  private static final long WAKING_NANOS = SECONDS.toNanos(3);
+
   private final Listener listener;
   private final List<SwitchPartition> partitions = new ArrayList<>();
   private final Outlet outlet;
@@ -113,6 +119,7 @@ public final class Driver {
   private @Nullable Tick tick;
   private int ticksDue;
   private long tickedAt;
+  private long wokeAt;
   private boolean settleQueued;
   private boolean hasNews;
   private boolean newsUrgent;
@@ -144,6 +151,8 @@ public final class Driver {
       ChassisTimings pace,
       Listener listener) {
     this.loop = loops.main();
+    now = loop.nanoTime();
+    wokeAt = now - WAKING_NANOS;
     this.writer = writer;
     assignment = new Assignment(writer.rulesVersion, null, false);
     this.pace = pace;
@@ -250,8 +259,19 @@ public final class Driver {
 
   // What follows runs on the driver's loop.
 
-  private void beginBatch() {
+  private void readClock() {
+    long before = now;
     now = loop.nanoTime();
+    wokeAt = now - before > STANDSTILL_NANOS ? now : wokeAt;
+  }
+
+  /** Whether it has only just come out of a standstill, as of a process that was paused. */
+  boolean justWoke() {
+    return now - wokeAt < WAKING_NANOS;
+  }
+
+  private void beginBatch() {
+    readClock();
     settleQueued = true;
   }
 
@@ -278,7 +298,7 @@ public final class Driver {
 
   private void settle() {
     settleQueued = true;
-    now = loop.nanoTime();
+    readClock();
     decideAndSend();
     Tick due = tick;
     tick = null;

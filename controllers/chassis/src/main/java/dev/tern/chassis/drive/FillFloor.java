@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * any committed group before it lost its table, so the floor is the leader's commit point. That is
  * asked for once the switch holds what the fill will swap: a {@link Reservation}, or the version of
  * an adopted cluster. The same holds for saved rules that the agent has sealed, since their version
- * may not be the last that the switch held.
+ * may not be the last that the switch held, and for a table that was put back as it changed hands.
  */
 final class FillFloor {
   private static final long UNKNOWN = Long.MAX_VALUE;
@@ -20,6 +20,27 @@ final class FillFloor {
   private boolean asked;
   private boolean sealed;
   private long floor = UNKNOWN;
+
+  /** The last group that the twin had when this replica took over, and may have written. */
+  private long twinsHead;
+
+  private boolean justInherited;
+
+  void inherit(long headOfTwin) {
+    twinsHead = headOfTwin;
+    justInherited = true;
+  }
+
+  boolean behindTwin(long head) {
+    return head < twinsHead;
+  }
+
+  /** True once after each takeover. */
+  boolean takeFirstLook() {
+    boolean first = justInherited;
+    justInherited = false;
+    return first;
+  }
 
   boolean known() {
     return floor != UNKNOWN;

@@ -594,8 +594,11 @@ final class SwitchControl implements Session.Listener {
   /** Whether the backlog is just what the version that was last seen lacks. */
   boolean fits() {
     Version held = ours();
-    return held != null
-        && held.group() <= head()
-        && held.digest() == table.digest - backlog.moved();
+    return held != null && !mayBeAhead(held) && held.digest() == table.digest - backlog.moved();
+  }
+
+  /** Whether the switch may have held a later group than this replica could write. */
+  boolean mayBeAhead(Version held) {
+    return held.group() > head() || floor.behindTwin(head());
   }
 }

@@ -56,6 +56,10 @@ public final class SwitchPartition {
   long head;
 
   TwinWord twin = TwinWord.NONE;
+
+  /** The last that the twin has reported, also if it is gone. */
+  long twinsHead;
+
   int connected;
   private final Int2ObjectMap<SwitchControl> switches = new Int2ObjectOpenHashMap<>();
   private final List<SwitchControl> toTick = new ArrayList<>();
@@ -165,6 +169,7 @@ public final class SwitchPartition {
             switches.values().forEach(SwitchControl::stir);
           }
           twin = word;
+          twinsHead = word.head() == 0 ? twinsHead : word.head();
         });
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * any               -> WRONG      an edit, a difference, or no version of ours
  * all but WRONG     -> BLIND      the connection closed, or nobody watched for a second
  * BLIND             -> UNREAD     this replica has just started, and knows nothing against it
+ * INHERITED         -> UNREAD     this replica stood still, and found the other gone
  * those, or standby -> INHERITED  another replica vouches for it
  * CHECKED           -> INHERITED  the monitor may have left something out
  * INHERITED         -> CHECKED    the twin watched it until this replica did
@@ -85,6 +86,10 @@ final class TableVerification {
 
   void lostSight() {
     set(wrong() ? Level.WRONG : Level.BLIND);
+  }
+
+  void nobodyWatched() {
+    set(vouches() ? Level.UNREAD : level);
   }
 
   void missedEdits() {

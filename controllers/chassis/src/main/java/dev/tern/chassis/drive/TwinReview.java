@@ -47,6 +47,17 @@ final class TwinReview {
       if (duty.driving() && twins != null && !twins.spoiled().isEmpty()) {
         trust.foundWrong();
       }
+      if (duty.driving()) {
+        tookOver(control.partition.twin);
+      }
+    }
+  }
+
+  private void tookOver(TwinWord twin) {
+    control.floor.inherit(control.partition.twinsHead);
+    // What it has just read of the twin may have lain unread for the whole standstill.
+    if (twin.absent() && control.driver.justWoke() && !monitor.inPlace()) {
+      trust.nobodyWatched();
     }
   }
 
