@@ -25,6 +25,9 @@ final class ReplicaMoves {
   /** A leaver that has not yielded by then is dropped, and its twin takes over as after a crash. */
   private static final long YIELDING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** By then a twin that has just come reaches a switch, says that it cannot, or has none. */
+  private static final long DIALING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** As a share of the shard's cost. So a load that wavers moves nothing back and forth. */
   private static final double LEAST_GAIN = 0.5;
 
@@ -64,17 +67,22 @@ final class ReplicaMoves {
     if (twin == null || twin.seen.gone()) {
       return copies.with(null);
     } else if (twin.stalledNanos >= Healing.RETURNING_NANOS) {
-      // There is nobody to yield to.
-      return heir.stalled() ? copies.with(null) : done;
+      // There is nobody to yield to, and an heir has yet to show that it reaches anything.
+      return heir.stalled() || (delivers(leaver) && !drains) ? copies.with(null) : done;
     } else if (!draft.runs(twin, shard)) {
       return copies;
     } else if (draft.layer == Layer.LOGICAL) {
       return done;
     } else if (!move.yielding()) {
-      return copies.with(new Move(move.heir(), move.first(), true));
+      boolean untried = delivers(leaver) && !delivers(twin) && ageNanos < DIALING_NANOS;
+      return untried ? copies : copies.with(new Move(move.heir(), move.first(), true));
     }
     boolean yielded = draft.readiness(leaver).yielded().contains(shard);
     return (yielded || ageNanos >= YIELDING_NANOS) ? done : copies;
+  }
+
+  private static boolean delivers(Hand hand) {
+    return hand.seen.readiness().work() == WorkState.DELIVERING;
   }
 
   /**

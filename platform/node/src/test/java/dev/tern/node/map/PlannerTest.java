@@ -38,6 +38,11 @@ class PlannerTest {
       /** How long it takes to say that it has a new map. */
       long lateNanos;
 
+      /** How long it takes to find that it reaches no switch, once it holds a shard. */
+      long dialingNanos;
+
+      long idleAt;
+
       /** Since when one of two input controllers has not heard it, or -1. */
       long halfHeardSince = -1;
     }
@@ -112,7 +117,9 @@ class PlannerTest {
           layer == Layer.CHASSIS
               && life.work == WorkState.BLOCKED
               && map.held(layer, name).isEmpty();
-      WorkState says = wanted.isEmpty() || untried ? WorkState.UNKNOWN : life.work;
+      life.idleAt = untried ? now : life.idleAt;
+      WorkState tried = now - life.idleAt < life.dialingNanos ? WorkState.FED : life.work;
+      WorkState says = wanted.isEmpty() || untried ? WorkState.UNKNOWN : tried;
       if (life.up && says != life.said) {
         if (says == WorkState.UNKNOWN && life.said != WorkState.DELIVERING) {
           life.absences++;
@@ -621,6 +628,21 @@ class PlannerTest {
     Stream.of(farm.zone("a")).forEach(name -> farm.life(name).halfHeardSince = -1);
     farm.run(100);
     assertThat(farm.map.number()).isZero();
+  }
+
+  @Test
+  void newChassisNodesThatReachNoSwitchNeverGetBothPlacesOfAShard() {
+    var pair = new Farm("ab", "ab");
+    for (String name : List.of("deaf-0", "deaf-1")) {
+      pair.add(Layer.CHASSIS, name, name);
+      pair.life(name).work = WorkState.BLOCKED;
+      pair.life(name).dialingNanos = 6 * STEP_NANOS;
+    }
+    for (int step = 0; step < 400; step++) {
+      pair.run(0.5);
+      assertThat(pair.map.chassis())
+          .allMatch(shard -> shard.holders().stream().anyMatch(it -> it.startsWith("chassis")));
+    }
   }
 
   @Test
