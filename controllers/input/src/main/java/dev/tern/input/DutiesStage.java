@@ -71,7 +71,7 @@ final class DutiesStage {
             unheard::hearsAll,
             installs);
     attendances = new Attendances(health, links.desk, monitor::members);
-    placer = Placer.of(attendances, configuration);
+    placer = Placer.of(attendances, configuration, installs.releases::inUse);
     rollouts =
         new Rollouts(
             links.log,

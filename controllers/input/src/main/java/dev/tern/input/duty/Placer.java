@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -42,6 +44,7 @@ public final class Placer {
   private final Attendances attendances;
   private final ShardMap filed;
   private final BooleanSupplier mayLog;
+  private final Supplier<List<Integer>> rulesInUse;
   private final Function<ShardMap, CompletableFuture<Boolean>> log;
   private final Attempts attempts = new Attempts("the placing of shards");
   private long ticks;
@@ -56,20 +59,24 @@ public final class Placer {
   Placer(
       Attendances attendances,
       BooleanSupplier mayLog,
+      Supplier<List<Integer>> rulesInUse,
       Function<ShardMap, CompletableFuture<Boolean>> log) {
     this.attendances = attendances;
     health = attendances.health();
     desk = attendances.desk();
     this.mayLog = mayLog;
+    this.rulesInUse = rulesInUse;
     this.log = log;
     controllers = health.controllers();
     filed = ShardMap.of(controllers.file());
   }
 
-  public static Placer of(Attendances attendances, Configuration log) {
+  public static Placer of(
+      Attendances attendances, Configuration log, Supplier<List<Integer>> rulesInUse) {
     return new Placer(
         attendances,
         () -> log.ready() && log.levels().has(Feature.LOGGED_SHARD_MAP),
+        rulesInUse,
         map -> log.submit(new Command.Remap(map)).thenApply(Result.Done.class::isInstance));
   }
 
@@ -129,9 +136,10 @@ public final class Placer {
    * nodes must be heard first, since a wrong file can be mended until then.
    */
   private ShardMap next(ShardMap map, Function<String, Attendance> seen) {
+    Predicate<String> runs =
+        name -> seen.apply(name).heard() || (desk.knows(name) && !seen.apply(name).gone());
     boolean replaced =
-        !map.isTierOf(filed)
-            && !map.inEachLayer(name -> desk.knows(name) && !seen.apply(name).gone());
+        !map.isTierOf(filed) && !desk.justOpened() && !map.inEachLayer(runs) && mayTakeOver(seen);
     if ((map.number() == 0 || replaced) && filed.inEachLayer(name -> seen.apply(name).heard())) {
       return filed.replacing(map);
     }
@@ -142,6 +150,13 @@ public final class Placer {
     double[] costs =
         IntStream.range(0, map.logical().size()).mapToDouble(it -> cost(map, it)).toArray();
     return map.number() == 0 ? map : Planner.next(map, ageNanos, seen, shard -> costs[shard]);
+  }
+
+  /** Until a rollout is done, the old release's tier is the one to go back to. */
+  private boolean mayTakeOver(Function<String, Attendance> seen) {
+    List<Integer> inUse = rulesInUse.get();
+    return inUse.isEmpty()
+        || filed.inEachLayer(name -> seen.apply(name).readiness().rules() == inUse.getFirst());
   }
 
   /**

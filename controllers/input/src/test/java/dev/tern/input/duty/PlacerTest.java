@@ -45,6 +45,7 @@ class PlacerTest {
   private final Map<String, MapDesk> desks = new HashMap<>();
   private final Map<String, MapPost> posts = new HashMap<>();
   private ShardMap logged;
+  private List<Integer> rulesInUse = List.of();
   private String unanswered;
   private String leader = "input-0";
 
@@ -88,6 +89,7 @@ class PlacerTest {
     new Placer(
             new Attendances(health, desk, () -> file.inputs().stream().map(Member::name).toList()),
             () -> leader != null,
+            () -> rulesInUse,
             map -> completedFuture(log(map)))
         .addTo(new Duties(loop));
   }
@@ -210,6 +212,30 @@ class PlacerTest {
     world.run(ofSeconds(3));
     assertThat(posts.get("new-chassis-0").map())
         .isEqualTo(ShardMap.of(next).replacing(ShardMap.of(FILE).numbered(1)));
+  }
+
+  @Test
+  void aLeaderThatTheFirstTierHasNeverCalledDoesNotRetireIt() {
+    ClusterFile next = file("new-", "ab");
+    startTier(next);
+    FILE.logical().forEach(node -> world.cut("input-0", node.name()));
+    startInputs(next);
+    world.run(ofSeconds(40));
+    assertThat(logged.isTierOf(ShardMap.of(FILE))).isTrue();
+  }
+
+  @Test
+  void norDoesAnyWhileSwitchesAreToHaveAnotherReleasesRules() {
+    ClusterFile next = file("new-", "ab");
+    rulesInUse = List.of(5, 6);
+    startTier(next);
+    startInputs(next);
+    ShardMap.of(FILE).nodes().forEach(node -> kill(node.name()));
+    world.run(ofSeconds(5));
+    assertThat(logged.isTierOf(ShardMap.of(FILE))).isTrue();
+    rulesInUse = List.of(6);
+    world.run(ofSeconds(2));
+    assertThat(logged.isTierOf(ShardMap.of(next))).isTrue();
   }
 
   @Test
