@@ -21,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -345,9 +346,35 @@ final class RolloutStory {
                     .allMatch(it -> it.written() < group));
   }
 
+  /** A member files an operator's step, and dies before the others hear of it. */
+  private void dieWithAStep() {
+    RolloutMember member = anyMember();
+    boolean halted = state().equals("halted");
+    byte[] before = filedBy(member.name);
+    haltedAt = NEVER;
+    var _ = member.call("POST", halted ? "/v1/rollout/next" : "/v1/rollout/back");
+    world.runUntil(() -> !Arrays.equals(before, filedBy(member.name)), ofSeconds(1));
+    member.host.kill();
+    mayHurryUntil = world.nanoTime() + 2 * UNDER_WAY_NANOS;
+    run(2);
+  }
+
+  private byte[] filedBy(String member) {
+    try {
+      Path file = cluster.orderFile(member);
+      return Files.exists(file) ? Files.readAllBytes(file) : null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void operatorHalts() {
-    RolloutMember asked = anyMember();
-    if (random.nextBoolean()) {
+    if (from070 && random.nextInt(3) == 0) {
+      dieWithAStep();
+    }
+    RolloutMember asked =
+        cluster.members.get(any(TwoTiers.MEMBERS.stream().filter(cluster::inTouch).toList()));
+    if (cluster.peersOf(asked.name).size() == 2 && random.nextBoolean()) {
       troubleOneMember(random.nextBoolean() ? asked.name : cluster.leader());
       run(2 * random.nextDouble());
     }

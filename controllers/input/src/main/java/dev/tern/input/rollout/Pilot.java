@@ -7,6 +7,7 @@ import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.Release;
+import dev.tern.input.http.ApiException;
 import dev.tern.model.Switch;
 import dev.tern.node.map.Rollout;
 import dev.tern.node.map.Rollout.Phase;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,7 +217,9 @@ final class Pilot {
         return rollout.stop(
             "some switches have the new rules, by a rollout that has left no record");
       }
-      return fresh.current() && proved(fresh, List.of(), scene) ? onward(rollout, scene) : rollout;
+      return fresh.current() && anyWritable(scene, _ -> true) && proved(fresh, List.of(), scene)
+          ? onward(rollout, scene)
+          : rollout;
     }
     String flaw = Soundness.flaw(wave, fresh, scene);
     if (flaw != null) {
@@ -231,11 +235,19 @@ final class Pilot {
         wave.hurried() ? writable.stream().filter(scene::isGateway).toList() : writable;
     boolean passed =
         taken.containsAll(awaited)
-            && (wave.hurried() || lasted(Spell.SOUND, settleNanos))
+            && (wave.hurried()
+                || (anyWritable(scene, fresh::holds) && lasted(Spell.SOUND, settleNanos)))
             && proved(fresh, awaited, scene)
             && (old == null
                 || Soundness.stranded(rollout, old, fresh).stream().noneMatch(awaited::contains));
     return passed ? onward(rollout, scene) : rollout;
+  }
+
+  /** A wave waits for no switch that is away, but with all away it would show nothing. */
+  private static boolean anyWritable(Scene scene, IntPredicate test) {
+    return scene.switches().isEmpty()
+        || scene.switches().stream()
+            .anyMatch(it -> !scene.unwritable().contains(it.key()) && test.test(it.key()));
   }
 
   private static boolean holdsAnyOf(Release old, Release fresh, Scene scene) {
@@ -280,11 +292,11 @@ final class Pilot {
     } else if (rollout.phase() == Phase.HALTED) {
       return onward(rollout, scene);
     } else if (scene.releases().stream().noneMatch(each -> each.rules() > rollout.from())) {
+      requireThat(scene.others().hearsNothingBut(rollout.from()));
       throw new Refusal(Problem.Code.CONFLICT, "no tier with newer rules runs; start one first");
     }
-    return scene.releases().size() == 1
-        ? rollout.done()
-        : begin(rollout, scene).with(Set.of(), Wave.NONE);
+    int newest = scene.releases().getLast().rules();
+    return Rollout.begin(rollout, scene.group(), rollout.from(), newest).again();
   }
 
   /** It is 0 after going back, so that a repeated {@link #next} does not hurry the first wave. */
@@ -297,8 +309,12 @@ final class Pilot {
     if (rollout == null || rollout.from() == rollout.to()) {
       throw noRollout();
     } else if (rollout.stopped()) {
-      return rollout;
+      return rollout.again(); // An earlier 'next' that got no answer must not come after this.
     } else if (rollout.phase() == Phase.DONE && !mayGoBack(rollout, scene)) {
+      requireThat(
+          !rollout.reversible()
+              || scene.release(rollout.from()) != null
+              || scene.others().hearsNothingOf(rollout.from()));
       throw new Refusal(
           Problem.Code.CONFLICT,
           rollout.reversible()
@@ -306,6 +322,12 @@ final class Pilot {
               : "the rollout is over, and a tier of release 0.7.0 takes no switch back");
     }
     return rollout.stop(BY_OPERATOR);
+  }
+
+  private static void requireThat(boolean missesNoTier) {
+    if (!missesNoTier) {
+      throw new ApiException(503, "this input controller may miss a tier that runs; ask another");
+    }
   }
 
   private static Refusal noRollout() {

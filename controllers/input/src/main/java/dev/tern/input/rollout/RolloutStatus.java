@@ -124,7 +124,7 @@ public record RolloutStatus(
         + switch (rollout.phase()) {
           case FORWARD ->
               wave == 0
-                  ? "waits for the new tier to load."
+                  ? "waits for the new tier to load, and for a switch that answers."
                   : "is in wave %d of %d, which %s.%s"
                       .formatted(
                           wave, waves, moving.isEmpty() ? "is settling" : waitsFor(moving), count);

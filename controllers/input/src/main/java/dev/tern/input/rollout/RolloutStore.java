@@ -113,7 +113,7 @@ final class RolloutStore {
     if (!sure() || !Objects.equals(seen, get())) {
       return completedFuture(false);
     }
-    return logs() ? log(seen, next, by) : file(next);
+    return logs() ? log(seen, next, by) : settle(next);
   }
 
   private CompletableFuture<Boolean> log(@Nullable Rollout seen, Rollout next, @Nullable Call by) {
@@ -131,6 +131,25 @@ final class RolloutStore {
               }
               return result instanceof Result.Done;
             });
+  }
+
+  /**
+   * Another member may hold a step that nobody has heard of, and offer it at any time. So an order
+   * that is to stay is filed again, until no such step can outrank it.
+   */
+  private CompletableFuture<Boolean> settle(Rollout next) {
+    return file(next)
+        .thenCompose(
+            kept ->
+                kept && next.phase() != Rollout.Phase.FORWARD
+                    ? seal(next.again())
+                    : completedFuture(kept));
+  }
+
+  private CompletableFuture<Boolean> seal(Rollout order) {
+    return file(order)
+        .thenCompose(
+            kept -> kept && !unlogged.unrivalled() ? seal(order.again()) : completedFuture(kept));
   }
 
   private CompletableFuture<Boolean> file(Rollout next) {
@@ -172,6 +191,6 @@ final class RolloutStore {
         wait.inTime.complete(over);
       }
     }
-    return new Word(heard, fit, unlogged.filed(), offered);
+    return unlogged.word(heard, fit, offered);
   }
 }

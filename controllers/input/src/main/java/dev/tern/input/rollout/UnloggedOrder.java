@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.tern.node.map.Rollout;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +25,11 @@ final class UnloggedOrder {
   private @Nullable Rollout newest;
   private @Nullable Rollout filed;
   private @Nullable Rollout agreed;
+
+  /** False also if that is not known, as after a restart. */
+  private boolean firstOfItsStep;
+
+  private boolean unrivalled;
   private boolean writing;
   private @Nullable Long failedAt;
 
@@ -37,6 +43,11 @@ final class UnloggedOrder {
   /** The newest that a majority is known to have filed. */
   synchronized @Nullable Rollout agreed() {
     return agreed;
+  }
+
+  /** Whether no other order of its step can have been agreed, so that none has led to a later. */
+  synchronized boolean unrivalled() {
+    return unrivalled;
   }
 
   /** Files and offers it, unless a newer one is known. */
@@ -65,7 +76,13 @@ final class UnloggedOrder {
   synchronized void hear(Poll poll, long nowNanos) {
     poll.all().forEach(word -> propose(word.offered()));
     if (filedByMost(poll)) {
+      Rollout.Age age = ageOf(newest);
+      long others =
+          poll.all().stream()
+              .filter(it -> it.firstOfItsStep() && Objects.equals(it.filed(), age))
+              .count();
       agreed = newest;
+      unrivalled = poll.majorityWith(endsWith(filed) && firstOfItsStep ? others : others - 1);
     }
     Rollout unfiled = endsWith(filed) ? null : newest;
     if (unfiled != null && !writing && (failedAt == null || nowNanos - failedAt > RETRY_NANOS)) {
@@ -77,25 +94,28 @@ final class UnloggedOrder {
   private void write(Rollout order, long nowNanos) {
     try {
       file.write(order);
-      written(order, null);
+      written(order);
     } catch (IOException e) {
       LOG.warn("cannot save the rollout's last step: {}", e.toString());
-      written(filedOrder(), nowNanos);
+      failed(nowNanos);
     }
   }
 
-  private synchronized void written(@Nullable Rollout order, @Nullable Long failedNanos) {
+  private synchronized void written(Rollout order) {
+    firstOfItsStep =
+        filed == null || filed.began() != order.began() || filed.step() != order.step();
     filed = order;
-    failedAt = failedNanos;
+    failedAt = null;
     writing = false;
   }
 
-  private synchronized @Nullable Rollout filedOrder() {
-    return filed;
+  private synchronized void failed(long nowNanos) {
+    failedAt = nowNanos;
+    writing = false;
   }
 
-  Rollout.@Nullable Age filed() {
-    return ageOf(filedOrder());
+  synchronized Word word(Set<Integer> heard, Set<Integer> fit, @Nullable Rollout offered) {
+    return new Word(heard, fit, ageOf(filed), firstOfItsStep, offered);
   }
 
   /** The newest, if one of these members has yet to file it. */

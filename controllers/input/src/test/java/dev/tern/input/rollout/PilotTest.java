@@ -8,6 +8,7 @@ import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.LaggingSwitch.Condition;
 import dev.tern.confirm.report.LaggingSwitch.Contact;
 import dev.tern.confirm.tier.Release;
+import dev.tern.input.http.ApiException;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Switch;
 import dev.tern.node.map.Rollout;
@@ -135,7 +136,8 @@ class PilotTest {
     List<Release> all = running.stream().map(this::release).toList();
     Set<Integer> fit = new HashSet<>(running);
     fit.removeIf(rules -> !Soundness.fit(release(rules), rollout, all));
-    List<Word> words = othersAnswer ? List.of(new Word(running, fit, null, null)) : List.of();
+    List<Word> words =
+        othersAnswer ? List.of(new Word(running, fit, null, false, null)) : List.of();
     return new Scene(
         group,
         all.stream().filter(it -> !missed.contains(it.rules())).toList(),
@@ -500,11 +502,42 @@ class PilotTest {
   }
 
   @Test
-  void aHaltOutranksTheStepsThatAnotherMemberTookMeanwhile() {
+  void aRepeatedHaltOutranksAnEarlierWordToGoOn() {
     beginOnRelease070();
     run(2);
-    Rollout halt = Pilot.back(rollout, scene());
+    rollout = Pilot.back(rollout, scene());
+    Rollout unheard = Pilot.next(rollout, null, scene());
+    assertThat(Pilot.back(rollout, scene()).newerThan(unheard)).isTrue();
+  }
+
+  @Test
+  void aMemberThatMissesTheOldTierBeginsAgainWithTheFirstWave() {
+    run(2);
+    rollout = Pilot.back(rollout, scene());
+    missed.add(OLD);
+    rollout = Pilot.next(rollout, null, scene());
+    run(SETTLE - 1);
+    assertThat(onNewRules()).isEqualTo(5);
     run(5 * SETTLE);
-    assertThat(halt.newerThan(rollout)).isTrue();
+    assertThatThrownBy(() -> Pilot.back(rollout, scene())).isInstanceOf(ApiException.class);
+  }
+
+  @Test
+  void noWavePassesWhileNoSwitchAnswers() {
+    Runnable allGoAway =
+        () -> {
+          away.addAll(held.keySet());
+          away.forEach(key -> troubles.put(key, "does not answer"));
+        };
+    allGoAway.run();
+    run(5 * SETTLE);
+    assertThat(waves).isEmpty();
+    away.clear();
+    troubles.clear();
+    run(SETTLE + 1.2);
+    allGoAway.run();
+    run(5 * SETTLE);
+    assertThat(rollout.phase()).isNotEqualTo(Phase.DONE);
+    assertThat(waves).hasSizeLessThan(3);
   }
 }

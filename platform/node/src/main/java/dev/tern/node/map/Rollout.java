@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param began the log's last group at its start, or more if an earlier one had that
- * @param step rises with each change
+ * @param step rises by one with each change
  * @param from the rules version that the switches had
  * @param to the rules version that they are to get
  * @param moved the keys of the switches of all waves so far
@@ -104,9 +104,6 @@ public record Rollout(
     }
   }
 
-  /** A stop outranks the steps that another member takes before it hears of that. */
-  private static final int STEPS_OF_A_STOP = 10_000;
-
   public Rollout {
     moved = Set.copyOf(moved);
   }
@@ -162,6 +159,11 @@ public record Rollout(
     return with(moved, new Wave(wave.number, wave.switches, wave.troubled, wave.serving, true));
   }
 
+  /** The same, a step later. So it outranks whatever else was made from the step before it. */
+  public Rollout again() {
+    return new Rollout(began, step + 1, from, to, phase, moved, wave, reason);
+  }
+
   public Rollout done() {
     return new Rollout(began, step + 1, from, to, Phase.DONE, Set.of(), emptiedWave(), "");
   }
@@ -173,10 +175,9 @@ public record Rollout(
 
   /** Goes back, or halts if it cannot. */
   public Rollout stop(String why) {
-    int next = step + STEPS_OF_A_STOP;
     return reversible()
-        ? new Rollout(began, next, from, to, Phase.BACK, Set.of(), emptiedWave(), why)
-        : new Rollout(began, next, from, to, Phase.HALTED, moved, wave, why);
+        ? new Rollout(began, step + 1, from, to, Phase.BACK, Set.of(), emptiedWave(), why)
+        : new Rollout(began, step + 1, from, to, Phase.HALTED, moved, wave, why);
   }
 
   private Wave emptiedWave() {
