@@ -30,8 +30,7 @@ class RevokedFlowsTest extends AtAGateway {
     server = silent("vm", "10.0.1.2", "hv-1", WEB);
     outside.floatTo("vm");
     site.rack().restart("hv-1"); // The agent alone sets it up.
-    Site.await(
-        "anybody is let in at the other port", () -> arrives(OTHER, 80) && arrives(OTHER, 80));
+    Site.await("anybody is let in at the other port", () -> arrivesTwice(80));
     List<String> clients = OFFICES.stream().map(range -> range.replaceAll("/.*", "")).toList();
 
     allow(OFFICES.stream().map(range -> SSH.replace("}", ",'remote_cidr':'" + range + "'}")));
@@ -46,9 +45,14 @@ class RevokedFlowsTest extends AtAGateway {
     }
 
     allow(Stream.of(SSH));
-    Site.await("all are let in", () -> arrives(OTHER, 22) && arrives(OTHER, 22));
+    Site.await("all are let in", () -> arrivesTwice(22));
     allow(Stream.empty());
     Site.await("the offices are stopped", () -> clients.stream().noneMatch(it -> arrives(it, 22)));
+  }
+
+  /** The second packet, of a known connection, makes the wide kind of flow. */
+  private boolean arrivesTwice(int service) {
+    return Stream.of(OTHER, OTHER).allMatch(client -> arrives(client, service));
   }
 
   private boolean arrives(String client, int service) {
