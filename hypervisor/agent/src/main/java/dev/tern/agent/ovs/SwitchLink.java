@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class SwitchLink implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SwitchLink.class);
 
+  private static final int MOST_UNSENT = 16 << 20;
+
   private final SocketChannel channel;
   private final Selector selector;
   private final SelectionKey key;
@@ -40,8 +42,11 @@ public final class SwitchLink implements Closeable {
     return unsent;
   }
 
-  /** Sends as much as the switch takes just now. */
+  /** Sends as much as the switch takes just now. It fails if that has long taken nothing. */
   public void flush() throws IOException {
+    if (unsent.readableBytes() > MOST_UNSENT) {
+      throw new IOException("it does not read what it is sent");
+    }
     if (unsent.isReadable()) {
       unsent.skipBytes(channel.write(unsent.nioBuffer())).discardReadBytes();
       key.interestOps(SelectionKey.OP_READ | (unsent.isReadable() ? SelectionKey.OP_WRITE : 0));

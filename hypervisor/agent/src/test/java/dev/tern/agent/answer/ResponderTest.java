@@ -9,6 +9,7 @@ import dev.tern.universal.Lease;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
@@ -42,7 +43,7 @@ class ResponderTest {
   }
 
   @Test
-  void noFrameEndsItAndAPacketIsStillAnsweredAfterwards() {
+  void noFrameEndsItAndAPacketIsStillAnsweredAfterwards() throws IOException {
     var random = new Random(1);
     List<Question> questions = List.of(Question.values());
     for (int i = 0; i < 50_000; i++) {
@@ -52,6 +53,9 @@ class ResponderTest {
         Unpooled.wrappedBuffer(frame).setShort(12, List.of(0x0800, 0x0806, 0x86dd).get(i % 3));
       }
       ask(questions.get(random.nextInt(questions.size())), frame);
+      if (i % 100 == 0) {
+        handlers.tick(now);
+      }
     }
     ask(Question.TOO_LARGE, large(0x0800));
     assertThat(out.isReadable()).isTrue();

@@ -54,6 +54,22 @@ class SwitchLinkTest {
         link -> assertThatIOException().isThrownBy(() -> next(link)));
   }
 
+  @Test
+  void whatASwitchDoesNotReadIsNotKeptWithoutEnd(@TempDir Path folder) throws Exception {
+    whileHearing(
+        folder,
+        Unpooled.buffer(),
+        link ->
+            assertThatIOException()
+                .isThrownBy(
+                    () -> {
+                      for (int megabytes = 0; megabytes < 32; megabytes++) {
+                        link.out().writeZero(1 << 20);
+                        link.flush();
+                      }
+                    }));
+  }
+
   private static void writePacketIn(ByteBuf out, byte[] frame) {
     int start = out.writerIndex();
     out.writeLong(0x0604_0000_0000_0000L).writeInt(0x2320).writeInt(30);
