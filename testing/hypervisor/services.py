@@ -93,4 +93,6 @@ def try_services(host: Host) -> dict[str, bool]:
                 {"kind": "load_balancer", "name": "front", "port": "front", "members": ["web", "idle"],
                  "listeners": [{"protocol": "tcp", "port": 8080}], "health_check": {"protocol": "http", "path": "/ready"}, **OWN})
     worked["health checks"] = soon(lambda: down_members() == ["idle"])
+    host.change({"op": "patch", "kind": "port", "tenant": "bank", "name": host.app.name, "limits": {"egress_kbps": 100000}})
+    worked["limits"] = soon(lambda: sh("ovs-vsctl get interface app ingress_policing_rate") == "100000")
     return worked
