@@ -114,6 +114,11 @@ class Host:
         self.daemons[name].kill()
         self.daemons.pop(name).wait()
 
+    def stop_switch(self) -> None:
+        """As ovs-ctl does."""
+        sh("ovs-appctl exit")
+        self.daemons.pop("switch").wait()
+
     def start_database(self):
         self.spawn("database", f"ovsdb-server --remote=punix:{self.folder}/db.sock --pidfile"
                                 " --remote=db:Open_vSwitch,Open_vSwitch,manager_options")

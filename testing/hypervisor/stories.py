@@ -132,7 +132,7 @@ def restart(host):
         (old, new), (stays, _) = host.running(), host.running()
         host.sleep(0.3)
         restore, request = host.save_rules(), f"ofport_request={old.number()}" * (trial % 2)
-        host.kill("switch")
+        host.stop_switch()
         old.vanish()
         new.make("new")
         sh(f"ovs-vsctl --no-wait del-port {old.tap} -- add-port br-int new -- set interface new {request}"
@@ -156,7 +156,7 @@ def calm_restart(host):
     """With no guest leaving, the kernel forwards throughout 'ovs-ctl restart'."""
     def act(_):
         restore = host.save_rules()
-        host.kill("switch")
+        host.stop_switch()
         sh("ovs-vsctl --no-wait set open . other_config:flow-restore-wait=true")
         host.start_switch()
         host.await_switch()
@@ -289,7 +289,7 @@ def upgrade_balanced(host: Host) -> tuple[bool, str]:
 
 @story
 def services(host: Host) -> tuple[bool, str]:
-    """Guests get names, metadata by http and https, and health checks, and the agent serves its metrics."""
+    """Guests get names, metadata by http and https, health checks and limits, and the agent serves its metrics."""
     worked = try_services(host)
     return all(worked.values()), f"works: {worked}"
 

@@ -82,6 +82,17 @@ class Rack:
         host.start_database()
         host.start_switch()
 
+    def restart_in_order(self, hypervisor: str, restore: str) -> None:
+        """The steps of ovs-ctl's restart, once it has saved the rules in that script."""
+        host = self._hypervisors[hypervisor]
+        host.tell_to_exit("ovsdb-server")
+        host.start_database()
+        host.tell_to_exit("ovs-vswitchd")
+        host.run("ovs-vsctl", "--no-wait", "set", "Open_vSwitch", ".", "other_config:flow-restore-wait=true")
+        host.start_switch()
+        host.run("sh", "-ec", restore)
+        host.run("ovs-vsctl", "remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait")
+
     def take_hosts_routes(self, hypervisor: str, taken: bool) -> None:
         """It counts from the switch's next start."""
         self._hypervisors[hypervisor].fixed_routes = not taken
@@ -178,6 +189,9 @@ class Rack:
             host.ip(f"link set {uplink} up")
         self._machines[name] = machine.Machine(self._underlay, name + "-host", 1500, True, self._kernel)
         self._underlay.ip(f"link set {name}-host master {name}")
+
+    def forget_macs(self, outside: str) -> None:
+        self._underlay.ip(f"link set {outside} type bridge fdb_flush")
 
     def add_migrant(self, name, hypervisor, device, mtu):
         self._machines[name] = migration.Migrant(self._hypervisors[hypervisor], device, mtu)

@@ -99,6 +99,10 @@ class Hypervisor(Host):
             daemon.kill()
             daemon.wait()
 
+    def tell_to_exit(self, daemon: str) -> None:
+        self.control("exit", daemon=daemon)
+        self.daemons.pop(daemon).wait()
+
     def control(self, command, *arguments, daemon="ovs-vswitchd"):
         """Does what ovs-appctl does, without the cost of a process."""
         with socket.socket(socket.AF_UNIX) as link:

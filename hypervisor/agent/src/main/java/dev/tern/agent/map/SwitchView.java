@@ -228,7 +228,7 @@ final class SwitchView {
         handle(reply);
       }
     } catch (IOException _) {
-      return version.unchanged();
+      return version.seenAll();
     }
   }
 

@@ -24,7 +24,12 @@ public final class TableWatch {
 
   private boolean outdated;
   private boolean unmonitored;
-  private boolean editedSinceListed = true;
+  private boolean addedSinceListed = true;
+
+  /** Meanwhile the switch tells only of deletions. */
+  private boolean paused;
+
+  private boolean toldInPart;
 
   /** The listener gets the rules and the time. Requests have the table's number as their xid. */
   public TableWatch(ByteBuf link, int table, ObjLongConsumer<List<EncodedRule>> listener) {
@@ -51,16 +56,19 @@ public final class TableWatch {
     return !busy() && asked == 0;
   }
 
-  /** The same, but a reading that no edit has called for leaves no doubt while it is under way. */
-  public boolean unchanged() {
-    return !unmonitored && !editedSinceListed;
+  /**
+   * Whether the listener has seen every rule that the table had at the last reply. Some may have
+   * been deleted since, as all are when the switch is told to exit.
+   */
+  public boolean seenAll() {
+    return !unmonitored && !addedSinceListed && !paused && !toldInPart;
   }
 
   public void handle(Reply reply, long now) {
     switch (reply) {
-      case Reply.Edits edits when edits.events().stream().anyMatch(this::concerns) -> {
-        outdated = true;
-        editedSinceListed = true;
+      case Reply.Edits edits -> {
+        edits.events().forEach(this::heard);
+        toldInPart = edits.more() && outdated;
       }
       case Reply.Failure failure -> unmonitored |= failure.xid() == table;
       case Reply.Flows part when part.xid() == table -> {
@@ -70,15 +78,20 @@ public final class TableWatch {
           reading = new ArrayList<>();
           respelled.endRound();
           asked--;
-          editedSinceListed = !current();
+          addedSinceListed &= !current();
         }
       }
       default -> {}
     }
   }
 
-  private boolean concerns(FlowEvent event) {
-    return event.table() == table || event.kind() == FlowEvent.Kind.RESUMED;
+  private void heard(FlowEvent event) {
+    FlowEvent.Kind kind = event.kind();
+    paused = kind == FlowEvent.Kind.PAUSED || (paused && kind != FlowEvent.Kind.RESUMED);
+    if (event.table() == table || kind == FlowEvent.Kind.RESUMED) {
+      outdated = true;
+      addedSinceListed |= kind != FlowEvent.Kind.REMOVED;
+    }
   }
 
   /** Reading waits for this, so a stream of edits costs the switch only a few dumps a second. */

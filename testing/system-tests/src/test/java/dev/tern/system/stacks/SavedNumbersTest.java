@@ -30,8 +30,7 @@ class SavedNumbersTest extends OldPorts {
       Site.await("it is cut off", () -> attempt("web-1", "app-2", Site.UNTIL_OVERTAKEN).isNull());
       site.rack().call("hold_controllers", host, true);
       site.shell(host, "sleep 1"); // Meanwhile ovs-ctl restarts the database.
-      site.rack().restart(host);
-      site.shell(host, restore);
+      site.rack().call("restart_in_order", host, restore);
       Site.await(
           "the agent has noticed",
           () -> site.shell(host, "ovs-ofctl dump-flows br-int table=249").contains("table=249"));

@@ -49,8 +49,7 @@ class SavedRulesTest {
   }
 
   private void restart() {
-    site.rack().restart("hv-1");
-    site.shell("hv-1", restore);
+    site.rack().call("restart_in_order", "hv-1", restore);
     site.forgetCachedVerdicts();
   }
 
@@ -109,6 +108,18 @@ class SavedRulesTest {
     assertThat(reached(server)).isZero();
     server.port().allow(ALL_IN);
     near.connect("tcp", server, 25);
+  }
+
+  @Test
+  void ifNothingHasChangedGuestsGoOnWithNoController() {
+    site.killControllers();
+    site.awaitTheAgentsReading("hv-1");
+    restart();
+    Site.await("they go on", () -> reached(server) == 2);
+    restore = site.shell("hv-1", "/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+    site.rack().restart("hv-1");
+    site.shell("hv-1", restore);
+    Site.await("also if the switch had to be killed", () -> reached(server) == 2);
   }
 
   @Test
