@@ -75,7 +75,7 @@ These details of [the manual](../docs/switches.md#what-guests-share) hold as of 
 | The threads of `ovs-vswitchd`, its cache of flows, the uplink and the tunnel's NIC | Anything, unless its port has [limits](../docs/guests.md#limits). In user space one thread serves the interfaces in turn |
 | The user-space datapath's one sending socket | Nothing that lasts, since no port is shaped there |
 | The datapath's room for incomplete datagrams | All of it |
-| The switch's queue to the agent, and the agent's thread that answers | A rate for each port or outside address: 20 a second for DHCP, 500 for solicitations, and up to 10,000 for relayed packets. The switch drops the rest. Many ports together can still fill that queue |
+| The switch's queue to the agent, and the agent's thread that answers | A rate for each port or outside address: 20 a second for DHCP, 500 for each MAC's solicitations or ARP replies, and up to 10,000 for relayed packets. The switch drops the rest. Many ports together can still fill that queue |
 | The agent's 32,768 associations, and its 2 MiB each for their fragments and for balancers' | What others leave, since the port that has most gives way |
 | The packets that wait for a neighbour's MAC | 16 packets or 24 KiB for each neighbour |
 | A gateway's 4,096 known and 256 wanted neighbours | All but the physical routers. Another tenant's neighbour is then asked for again |

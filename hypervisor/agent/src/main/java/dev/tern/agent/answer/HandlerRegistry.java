@@ -108,7 +108,10 @@ final class HandlerRegistry {
 
   private void answer(PacketIn packet, long now) {
     Question question = Question.in(packet);
-    if (question == null || out.full() || !allowances.admits(packet, question, now)) {
+    if (question == null
+        || packet.frame().length < Headers.IP
+        || out.full()
+        || !allowances.admits(packet, question, now)) {
       return;
     }
     int unsent = out.bytes().writerIndex();

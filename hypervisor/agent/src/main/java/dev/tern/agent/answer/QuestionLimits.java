@@ -28,8 +28,8 @@ final class QuestionLimits {
   /** Past this, the idlest account is closed. */
   private static final int MOST_ACCOUNTS = 16_384;
 
-  private static final long OUTSIDE_MACS = 0x0a74_0000_0000L;
-  private static final long MAC_PREFIX = 0xffff_0000_0000L;
+  /** So many MACs can each ask as often as it may, in the name of one asker. */
+  private static final int SENDERS_AT_ONCE = 10;
 
   private static final class Account {
     long spentUntilMicros = Long.MIN_VALUE;
@@ -53,14 +53,20 @@ final class QuestionLimits {
           case BALANCED -> like(packet, Question.ASKER, Question.CODE, Balanced.BY_AGENT);
           case ORPHAN -> like(packet, Question.ASKER, Question.CODE);
           case QUOTE, FLOODED -> like(packet, Question.ASKER, Question.CODE, Question.NETWORK);
-          case SOLICITED ->
-              like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all())
-                  .and(gatewaysApart(packet));
+          case SOLICITED -> like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all());
           default ->
               GuestAnswers.concerns(packet, question)
                   ? like(packet, Question.ASKER, Question.CODE, Question.NETWORK)
-                  : like(packet, Question.ASKER);
+                  : question == Question.NEIGHBOUR_FOUND
+                      ? like(packet, Question.ASKER, Question.CODE)
+                      : like(packet, Question.ASKER);
         };
+    if (question == Question.NEIGHBOUR_FOUND || question == Question.SOLICITED) {
+      // Many senders share that allowance, and no one of them can use it up.
+      Match sender = asker.with(MatchField.ETH_SRC, sourceOf(packet));
+      return charge(sender, microsOf(question), now)
+          && charge(asker, microsOf(question) / SENDERS_AT_ONCE, now);
+    }
     return charge(
         asker, question == Question.FLOODED ? microsOfAFlood(packet) : microsOf(question), now);
   }
@@ -71,14 +77,8 @@ final class QuestionLimits {
     return Math.clamp(20L * copies, 0, 50_000);
   }
 
-  /** Any tenant can make its gateway ask, which must cost the physical router nothing. */
-  private static Match gatewaysApart(PacketIn packet) {
-    long source =
-        Headers.mac(
-            Unpooled.wrappedBuffer(Arrays.copyOf(packet.frame(), Headers.IP)), Headers.SOURCE_MAC);
-    return (source & MAC_PREFIX) == OUTSIDE_MACS
-        ? Match.ANY.with(MatchField.ETH_SRC, OUTSIDE_MACS, MAC_PREFIX)
-        : Match.ANY;
+  private static long sourceOf(PacketIn packet) {
+    return Headers.mac(Unpooled.wrappedBuffer(packet.frame()), Headers.SOURCE_MAC);
   }
 
   /** Charges an IP packet to its sender too, who is thus shut out before the asker is. */
@@ -135,7 +135,7 @@ final class QuestionLimits {
     return switch (question) {
       case DHCP, ORPHAN -> 50_000;
       case ANNOUNCED, HOLDS -> 10_000;
-      case SOLICITED -> 2_000;
+      case SOLICITED, NEIGHBOUR_FOUND -> 2_000;
       case ASSOCIATION, QUOTE -> 200;
       case BALANCED -> 100;
       default -> 1_000;
