@@ -16,7 +16,10 @@ Up to 0.7.0 such a device [was served once it sent from the port's MAC](../holdi
 It now serves neither, and a soft reboot needs libvirt, such a name, or a new plugging. That removed the probes, and the map's reading of the admitting table.
 The row's own `ifindex` would not do: it can still be the former device's when a new label is read, and nothing would correct that any more.
 
-Two cases are left. The first is a device that is up under an old label before any agent has seen that label, as just after a boot. A mark in the row could outlast a boot, at one more write to the database for each guest. That was not built, and the case has no test.
+A boot takes the notes and leaves the rows, so a device that was up before the first agent used to be served under the old label. The agent now writes the boot's id into the row of each tap and veth, as `tern-seen`, and a label from another boot is for no device.
+That is one more write to the database for each guest, off the path of plugging. Other devices get no such note, since a NIC comes back under its name and nobody labels it again. `PluggingTest.aNamesakeThatIsUpBeforeTheFirstAgentOfABootGetsNothingUntilItIsPluggedIn` plays it, with a rewritten id in place of a real boot.
+
+Two cases are left. The first is a label that was written, and whose device vanished, while no agent ran.
 
 In the second, no agent and no controller runs. [Feeders](replaced-tap-keeps-its-number.md) stop what the namesake receives, but it can send as the former guest if it knows that one's addresses. So can a tap that is replaced before the switch has missed it, for some milliseconds.
 If the former device was only unplugged, the newcomer at its number also has it [fed again](unplugged-device-is-still-fed.md).

@@ -19,6 +19,12 @@ public record AgentReport(String complaints, List<String> unanswered) {
 
   public static final String LOSES_PACKETS = "it drops its guests' packets since its rules changed";
 
+  public static final String OUTDATED =
+      "it is of an earlier release, so run this release's tern-attach there";
+
+  /** Raise it with each release that needs its own agent. Up to 0.8.0 it was 0. */
+  private static final int GENERATION = 1;
+
   private static final String PREFIX = "its agent reports: ";
   private static final String UNANSWERED = "its tunnel gets no answer from ";
   private static final String SEPARATOR = "; ";
@@ -35,6 +41,11 @@ public record AgentReport(String complaints, List<String> unanswered) {
     return "#" + Long.toString(CODES + Math.floorMod(mark >>> 1, CODES), Character.MAX_RADIX);
   }
 
+  /** Stands for all VLANs of that uplink, which may still serve a network that has none. */
+  public static String vlansCode(long mark) {
+    return code(~mark);
+  }
+
   /**
    * The first complaint of a note, if there are such uplinks. It is for the failover alone, since
    * an uplink that is gone may be one that nobody wants any more.
@@ -48,10 +59,44 @@ public record AgentReport(String complaints, List<String> unanswered) {
     return codes.isEmpty() ? MISSING : PREFIX + outOfService(codes) + SEPARATOR + MISSING;
   }
 
-  /** Tells whether a switch's reason says that the uplink with this label is out of service. */
-  public static Predicate<String> namesUplink(String label) {
-    String code = code(Seat.mark(label));
-    return reason -> reason.startsWith(PREFIX + OUT_OF_SERVICE) && reason.contains(code);
+  /**
+   * Tells whether a switch's reason says that the uplink with this label is out of service, for a
+   * network with this VLAN or with 0.
+   */
+  public static Predicate<String> namesUplink(String label, int vlan) {
+    long mark = Seat.mark(label);
+    String whole = code(mark);
+    String part = vlan == 0 ? whole : vlansCode(mark);
+    return reason ->
+        reason.startsWith(PREFIX + OUT_OF_SERVICE)
+            && (reason.contains(whole) || reason.contains(part));
+  }
+
+  /** The cookie of this release's pulse, on a bridge of this {@link DatapathType}. */
+  public static long cookie(int datapathType) {
+    return (long) GENERATION << Integer.SIZE | datapathType;
+  }
+
+  public static boolean isOutdated(long cookie) {
+    return cookie >>> Integer.SIZE < GENERATION;
+  }
+
+  /** The note of an earlier release's agent, which says so, and lists these codes too. */
+  public static String outdated(String note, Collection<String> codes) {
+    String rest = withoutCodes(note);
+    String listed = note.startsWith(OUT_OF_SERVICE) ? note.split(SEPARATOR, 2)[0] : OUT_OF_SERVICE;
+    String all = listed + codes.stream().sorted().collect(Collectors.joining());
+    return (all.equals(OUT_OF_SERVICE) ? "" : all + SEPARATOR)
+        + OUTDATED
+        + (rest.isEmpty() ? "" : SEPARATOR + rest);
+  }
+
+  private static String withoutCodes(String note) {
+    if (!note.startsWith(OUT_OF_SERVICE)) {
+      return note;
+    }
+    int end = note.indexOf(SEPARATOR);
+    return end < 0 ? "" : note.substring(end + SEPARATOR.length());
   }
 
   /** The complaint about the uplink with this label. */
@@ -81,11 +126,7 @@ public record AgentReport(String complaints, List<String> unanswered) {
     if (!reason.startsWith(PREFIX)) {
       return null;
     }
-    String note = reason.substring(PREFIX.length());
-    if (note.startsWith(OUT_OF_SERVICE)) {
-      int end = note.indexOf(SEPARATOR);
-      note = end < 0 ? "" : note.substring(end + SEPARATOR.length());
-    }
+    String note = withoutCodes(reason.substring(PREFIX.length()));
     int at = note.lastIndexOf(UNANSWERED);
     return at < 0
         ? new AgentReport(note, List.of())

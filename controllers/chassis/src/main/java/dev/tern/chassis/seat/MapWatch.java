@@ -62,6 +62,7 @@ public final class MapWatch {
   private @Nullable String note;
   private IntSet checks = IntSet.of();
   private int datapath;
+  private boolean outdated;
   private int ticksWithoutAgent;
   private @Nullable Sighting reported;
   private boolean asked;
@@ -175,6 +176,7 @@ public final class MapWatch {
       } else if (rule.table() == InterfaceMap.PULSE) {
         note = ExpiringNote.text(rule);
         datapath = (int) rule.cookie();
+        outdated = AgentReport.isOutdated(rule.cookie());
         ticksWithoutAgent = 0;
       } else if (stamp != null) {
         stamps.add(stamp);
@@ -234,7 +236,15 @@ public final class MapWatch {
           ? null
           : AgentReport.missing(lostUplinks.stream().map(AgentReport::code).toList());
     }
-    return AgentReport.reasonFor(note);
+    return AgentReport.reasonFor(outdated ? AgentReport.outdated(note, unservedVlans()) : note);
+  }
+
+  /** An agent writes the rules for VLANs only on the uplinks that it calls plain. */
+  private List<String> unservedVlans() {
+    return uplinks.entrySet().stream()
+        .filter(plain -> !plain.getValue())
+        .map(plain -> AgentReport.vlansCode(plain.getKey()))
+        .toList();
   }
 
   private Set<Long> lostUplinks(List<Entry> fitting) {

@@ -83,7 +83,8 @@ public final class GatewayFailover {
 
   private CompletableFuture<?> record(ExternalNetwork network, InstallStatus now) {
     GatewayHealth health =
-        healthByUplink.computeIfAbsent(uplinkOf(network), _ -> new GatewayHealth(network.label()));
+        healthByUplink.computeIfAbsent(
+            uplinkOf(network), _ -> new GatewayHealth(network.label(), network.vlan()));
     health.review(
         Set.copyOf(network.switches()),
         key -> SwitchFitness.of(key, now),
@@ -103,7 +104,7 @@ public final class GatewayFailover {
 
   /** Networks that share an uplink may list different switches, so each is judged alone. */
   private static String uplinkOf(ExternalNetwork network) {
-    return network.name() + " " + network.label();
+    return network.name() + " " + network.label() + " " + network.vlan();
   }
 
   private static Command patch(ConfigMachine machine, ExternalNetwork network, List<Integer> down) {

@@ -55,9 +55,10 @@ final class GatewayHealth {
 
   /**
    * @param uplink the label of the network's uplinks
+   * @param vlan the network's, or 0
    */
-  GatewayHealth(String uplink) {
-    noLink = AgentReport.namesUplink(uplink);
+  GatewayHealth(String uplink, int vlan) {
+    noLink = AgentReport.namesUplink(uplink, vlan);
   }
 
   /**

@@ -24,7 +24,7 @@ class GatewayHealthTest {
   private static final LaggingSwitch FOREIGN = entry("adopt it", Condition.DOUBTFUL, 7);
   private static final LaggingSwitch AGENTLESS = entry(AgentReport.MISSING, Condition.SOUND, 0);
 
-  private final GatewayHealth health = new GatewayHealth("uplink/out");
+  private final GatewayHealth health = new GatewayHealth("uplink/out", 0);
   private final Map<Integer, LaggingSwitch> entries = new HashMap<>();
   private List<Integer> down = List.of();
   private Presence verdict = Presence.AWAY;

@@ -10,6 +10,7 @@ import dev.tern.node.Pause;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.ExpiringNote;
 import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.AgentReport;
 import dev.tern.universal.DatapathType;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
@@ -87,7 +88,8 @@ public final class Binder implements Runnable {
     this.noFlooding = new NoFlooding(ovs);
     this.notes = new RestartNotes(ovs.ownFile("guests"));
     this.mapper = new Mapper(notes.lines());
-    this.holds = new Holds(new RestartNotes(ovs.ownFile("devices")), DeviceIndexes::of);
+    this.holds =
+        new Holds(new RestartNotes(ovs.ownFile("devices")), DeviceIndexes::of, LocalSwitch.BOOT);
     this.entryRules = new EntryRules(holds);
     database.onNews(this::wake);
     database.onTicket(this::wake);
@@ -237,7 +239,9 @@ public final class Binder implements Runnable {
     rules.addAll(entryRules.of(entries, held, view, reading));
     int type =
         reading == null ? DatapathType.UNKNOWN : DatapathType.of(reading.bridge().datapathType());
-    rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, type, complaints.text()));
+    rules.add(
+        ExpiringNote.rule(
+            InterfaceMap.PULSE, PULSE_SECONDS, AgentReport.cookie(type), complaints.text()));
     if (!latch.tried() && view.hasAny(SavedRulesLatch.RULES)) {
       if (!rollback.witnessed() && !latch.foundOpen()) {
         LOG.warn("no agent saw {} stop, so its saved rules wait for a controller", ovs.bridge());

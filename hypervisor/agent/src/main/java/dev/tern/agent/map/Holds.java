@@ -3,7 +3,6 @@ package dev.tern.agent.map;
 import dev.tern.agent.ovs.Interface;
 import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.openflow.SwitchPort;
-import dev.tern.universal.Seat;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +45,7 @@ final class Holds {
   }
 
   private final RestartNotes restartNotes;
+  private final String boot;
   private final Map<String, Device> devices = new HashMap<>();
 
   /** The index that each labelled row's device had at the last reading, or 0. */
@@ -58,7 +58,8 @@ final class Holds {
   private boolean watched;
 
   /** {@code indexes} asks the kernel, since a row can still show its former device's index. */
-  Holds(RestartNotes restartNotes, ToIntFunction<String> indexes) {
+  Holds(RestartNotes restartNotes, ToIntFunction<String> indexes, String boot) {
+    this.boot = boot;
     this.restartNotes = restartNotes;
     this.indexes = indexes;
     this.watched = !restartNotes.lines().isEmpty();
@@ -68,17 +69,22 @@ final class Holds {
         .forEach(parts -> devices.put(parts[0], Device.parse(parts[1])));
   }
 
-  /** A label is for the device that has its row's name when it is first seen, or else the next. */
+  /**
+   * A label is for the device that has its row's name when it is first seen, or else the next. One
+   * that was seen before the machine booted is for none.
+   */
   void read(List<Interface> rows) {
     Map<String, Device> before = Map.copyOf(devices);
     devices.clear();
     present.clear();
     for (Interface row : rows) {
-      if (row.mark() != Seat.UNMARKED && row.isDevice() && row.uplink().isEmpty()) {
-        String labelling = labelling(row);
+      if (row.isGuestsDevice()) {
+        String labelling = row.labelling();
         int index = indexes.applyAsInt(row.name());
         Device meant = before.get(labelling);
-        if (meant == null || meant.ifindex == AWAITED) {
+        if (!watched && !row.seenInBoot().isEmpty() && !row.seenInBoot().equals(boot)) {
+          meant = new Device(0, false);
+        } else if (meant == null || meant.ifindex == AWAITED) {
           meant = new Device(index == 0 && watched ? AWAITED : index, false);
         }
         devices.put(labelling, meant);
@@ -97,7 +103,7 @@ final class Holds {
       SwitchPort port = ports.get(row.ofport());
       if (port != null && port.isNamed(row.name()) && isNamesake(row, port)) {
         left.remove(row.ofport());
-        if (!port.down() && present.getOrDefault(labelling(row), 0) != 0) {
+        if (!port.down() && present.getOrDefault(row.labelling(), 0) != 0) {
           names.add(row.name());
         }
       }
@@ -111,10 +117,10 @@ final class Holds {
   }
 
   private boolean isNamesake(Interface row, SwitchPort port) {
-    Device meant = devices.get(labelling(row));
+    Device meant = devices.get(row.labelling());
     return meant != null
         && meant.ifindex != AWAITED
-        && meant.ifindex != present.getOrDefault(labelling(row), 0)
+        && meant.ifindex != present.getOrDefault(row.labelling(), 0)
         && !Mapper.madeByLibvirtFor(row, port)
         && !namedAfterItsLabel(row);
   }
@@ -131,14 +137,14 @@ final class Holds {
    * @param spoke whether a frame has just come from the device
    */
   Hold of(Interface row, SwitchPort port, Hold before, boolean spoke) {
-    int index = present.getOrDefault(labelling(row), 0);
+    int index = present.getOrDefault(row.labelling(), 0);
     if (index == 0) {
       return Hold.NONE;
     }
-    Device meant = devices.get(labelling(row));
+    Device meant = devices.get(row.labelling());
     boolean heard =
         port.linked() && (before == Hold.NONE || spoke || new Device(index, true).equals(meant));
-    devices.put(labelling(row), new Device(index, heard));
+    devices.put(row.labelling(), new Device(index, heard));
     return row.tap() && !heard ? Hold.SILENT : Hold.NONE;
   }
 
@@ -148,9 +154,5 @@ final class Holds {
         devices.entrySet().stream()
             .map(each -> each.getKey() + SEPARATOR + each.getValue().text())
             .collect(Collectors.toSet()));
-  }
-
-  private static String labelling(Interface row) {
-    return row.uuid() + " " + row.mark() + " " + row.attachedMac().hashCode();
   }
 }

@@ -17,6 +17,8 @@ import tools.jackson.databind.JsonNode;
  * @param dead whether it has no link, or no device
  * @param tap whether its device is a tap, which keeps frames until they are read
  * @param tagged whether it is a VLAN device, or the operator says that its frames get a tag
+ * @param virtual whether its device is a tap or a veth, whose name any later one may get
+ * @param seenInBoot the boot in which an agent saw its present {@link #labelling}, or empty
  */
 public record Interface(
     String uuid,
@@ -32,7 +34,13 @@ public record Interface(
     String label,
     boolean dead,
     boolean tap,
-    boolean tagged) {
+    boolean tagged,
+    boolean virtual,
+    String seenInBoot) {
+
+  /** The key of {@code external_ids} that has a {@link #sighting}. */
+  public static final String SEEN = "tern-seen";
+
   private static final String FEEDER = "tern_";
 
   static final String COLUMNS =
@@ -48,13 +56,16 @@ public record Interface(
         (Datum.text(row.path("link_state")).equals("down") && !outOfSight)
             || Datum.number(row.path("ofport")) < 0;
     String driver = Datum.map(row.path("status")).get("driver_name");
+    long mark = label == null ? Seat.UNMARKED : Seat.mark(label);
+    String attachedMac = ids.getOrDefault("attached-mac", "");
+    String[] seen = ids.getOrDefault(SEEN, "").split(" ", 2);
     return new Interface(
         uuid,
         Datum.text(row.path("name")),
         type,
         Datum.map(row.path("options")),
-        label == null ? Seat.UNMARKED : Seat.mark(label),
-        ids.getOrDefault("attached-mac", ""),
+        mark,
+        attachedMac,
         Datum.number(row.path("ofport")),
         Datum.number(row.path("ofport_request")),
         ifindex,
@@ -62,7 +73,28 @@ public record Interface(
         label == null ? "" : label,
         dead,
         "tun".equals(driver),
-        "802.1Q VLAN Support".equals(driver) || Boolean.parseBoolean(ids.get("tern-tagged")));
+        "802.1Q VLAN Support".equals(driver) || Boolean.parseBoolean(ids.get("tern-tagged")),
+        "tun".equals(driver) || "veth".equals(driver),
+        seen.length == 2 && seen[1].equals(labelling(uuid, mark, attachedMac)) ? seen[0] : "");
+  }
+
+  /** Stands for the row with its present label. */
+  public String labelling() {
+    return labelling(uuid, mark, attachedMac);
+  }
+
+  private static String labelling(String uuid, long mark, String attachedMac) {
+    return uuid + " " + mark + " " + attachedMac.hashCode();
+  }
+
+  /** Says that its labelling was seen in this boot. */
+  public String sighting(String boot) {
+    return boot + " " + labelling();
+  }
+
+  /** Whether it is labelled for a guest, and its device is not the switch's own. */
+  public boolean isGuestsDevice() {
+    return mark != Seat.UNMARKED && isDevice() && uplink().isEmpty();
   }
 
   /** The name of the device that passes frames to this very device, and to no namesake. */

@@ -23,7 +23,18 @@ import tools.jackson.databind.JsonNode;
  * @param folder where Open vSwitch has its sockets
  */
 public record LocalSwitch(Path folder, String bridge) {
+  /** Linux draws it anew each time that the machine boots. */
+  public static final String BOOT = readBoot();
+
   private static final int HELLO_BYTES = 8;
+
+  private static String readBoot() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException _) {
+      return "unknown";
+    }
+  }
 
   /** A file of the agent's own, which lasts until the machine boots. */
   public Path ownFile(String ending) {
@@ -96,6 +107,31 @@ public record LocalSwitch(Path folder, String bridge) {
   public void setKeyPair(Path key, Path certificate) throws IOException {
     var row = Map.of("private_key", key.toString(), "certificate", certificate.toString());
     transact(List.of(Map.of("op", "update", "table", "SSL", "where", List.of(), "row", row)));
+  }
+
+  /**
+   * Sets one key of {@code external_ids}, in the interfaces with these UUIDs that are still there.
+   */
+  public void setExternalId(String key, Map<String, String> byUuid) throws IOException {
+    List<Map<String, ?>> operations = new ArrayList<>();
+    byUuid.forEach(
+        (uuid, value) ->
+            operations.add(
+                Map.of(
+                    "op",
+                    "mutate",
+                    "table",
+                    "Interface",
+                    "where",
+                    List.of(List.of("_uuid", "==", List.of("uuid", uuid))),
+                    "mutations",
+                    List.of(
+                        List.of("external_ids", "delete", key),
+                        List.of(
+                            "external_ids",
+                            "insert",
+                            List.of("map", List.of(List.of(key, value))))))));
+    transact(operations);
   }
 
   /** Runs operations on the database as one transaction, and gives the result of each. */

@@ -35,6 +35,8 @@ public final class Upkeep implements Runnable {
         Map.of(
             "bridge",
             new BridgeRepair(ovs),
+            "labels",
+            new SeenLabels(ovs),
             "prefix trees",
             new PrefixTrees(ovs),
             Complaints.FIRST,

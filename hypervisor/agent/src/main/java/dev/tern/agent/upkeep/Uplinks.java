@@ -15,9 +15,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports the uplinks that have no link, or that the rules need and the bridge lacks, so that their
- * tenants are moved to another gateway. The rules stop naming one once its tenants have left, so it
- * is remembered until it is there again.
+ * Reports the uplinks that have no link, that the rules need and the bridge lacks, or that cannot
+ * carry the VLANs that the rules need, so that their tenants are moved to another gateway. The
+ * rules stop naming one once its tenants have left, so it is remembered until it is there again.
  */
 public final class Uplinks implements Upkeep.Chore {
   private static final int MOST_NAMED = 3;
@@ -62,14 +62,25 @@ public final class Uplinks implements Upkeep.Chore {
   public @Nullable String tend(Bridge bridge) {
     List<Interface> rows = bridge.interfaces().stream().filter(this::mayPassPackets).toList();
     // A former uplink may still be there beside its successor, or a spare beside the one in use.
-    Set<String> working = codes(rows.stream().filter(each -> !isDead(each)));
+    Set<String> working = new HashSet<>(codes(rows.stream().filter(each -> !isDead(each))));
+    rows.stream()
+        .filter(each -> !isDead(each) && !each.tagged())
+        .forEach(each -> working.add(AgentReport.vlansCode(each.mark())));
+    Set<Long> forVlans =
+        needed.stream().filter(Vlans::isOne).map(Vlans::shared).collect(Collectors.toSet());
+    List<Interface> tagging =
+        rows.stream()
+            .filter(row -> row.tagged() && forVlans.contains(Vlans.shared(row.mark())))
+            .toList();
+    Set<String> unserved =
+        tagging.stream().map(row -> AgentReport.vlansCode(row.mark())).collect(Collectors.toSet());
     List<Interface> dead =
         rows.stream()
             .filter(each -> isDead(each) && !working.contains(AgentReport.code(each.mark())))
             .toList();
     Set<String> wanted = needed.stream().map(AgentReport::code).collect(Collectors.toSet());
     Set<String> out =
-        Stream.of(wanted, codes(dead.stream()), missing.lines())
+        Stream.of(wanted, codes(dead.stream()), unserved, missing.lines())
             .flatMap(Set::stream)
             .filter(code -> !working.contains(code))
             .distinct()
@@ -80,10 +91,7 @@ public final class Uplinks implements Upkeep.Chore {
     if (!out.isEmpty()) {
       complaints.add(AgentReport.outOfService(out));
     }
-    Set<Long> forVlans =
-        needed.stream().filter(Vlans::isOne).map(Vlans::shared).collect(Collectors.toSet());
-    rows.stream()
-        .filter(row -> row.tagged() && forVlans.contains(Vlans.shared(row.mark())))
+    tagging.stream()
         .limit(MOST_NAMED)
         .map(
             row ->

@@ -26,7 +26,7 @@ class HoldsTest {
 
   @BeforeEach
   void startAgent() {
-    holds = new Holds(new RestartNotes(folder.resolve("devices")), _ -> index);
+    holds = new Holds(new RestartNotes(folder.resolve("devices")), _ -> index, "this-boot");
   }
 
   private static SwitchPort port(long mac, boolean linked) {
@@ -49,7 +49,9 @@ class HoldsTest {
         label,
         false,
         true,
-        false);
+        false,
+        false,
+        "");
   }
 
   private Hold of(SwitchPort port, Hold before, boolean spoke) {

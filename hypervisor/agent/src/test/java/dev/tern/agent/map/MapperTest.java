@@ -33,7 +33,9 @@ class MapperTest {
         "",
         false,
         true,
-        false);
+        false,
+        false,
+        "");
   }
 
   /** The switch finds no index for a device in another namespace. */
@@ -52,7 +54,9 @@ class MapperTest {
         "",
         false,
         true,
-        false);
+        false,
+        false,
+        "");
   }
 
   private static SwitchPort port(long mac, boolean down) {
@@ -126,7 +130,9 @@ class MapperTest {
         "uplink/public",
         dead,
         false,
-        false);
+        false,
+        false,
+        "");
   }
 
   @Test
@@ -151,7 +157,8 @@ class MapperTest {
     var rows =
         List.of(
             new Interface(
-                "second", "a", "", Map.of(), MARK, "", 2, 0, 8, "", "", false, true, false),
+                "second", "a", "", Map.of(), MARK, "", 2, 0, 8, "", "", false, true, false, false,
+                ""),
             row(""));
     var ports = Map.of(1, port(OWN_TAP, false), 2, new SwitchPort(2, "a", 5, false, false));
     assertThat(mapper.entries(rows, ports, number -> number == 2, Set.of())).isEmpty();

@@ -30,7 +30,22 @@ class UplinksTest {
 
   private static Interface row(String label, boolean dead) {
     return new Interface(
-        label, "", "", Map.of(), Seat.mark(label), "", 1, 0, 1, "", label, dead, false, false);
+        label,
+        "",
+        "",
+        Map.of(),
+        Seat.mark(label),
+        "",
+        1,
+        0,
+        1,
+        "",
+        label,
+        dead,
+        false,
+        false,
+        false,
+        "");
   }
 
   private static Bridge bridge(List<Interface> rows) {
@@ -60,8 +75,8 @@ class UplinksTest {
   void everyUplinkOfATrunkIsReported() {
     List<String> labels = IntStream.range(0, 1000).mapToObj(n -> "uplink/vlan-" + n).toList();
     String reason = reason(agent(), labels.stream().map(label -> row(label, true)).toList());
-    assertThat(labels).allMatch(label -> AgentReport.namesUplink(label).test(reason));
-    assertThat(AgentReport.namesUplink(LABEL).test(reason)).isFalse();
+    assertThat(labels).allMatch(label -> AgentReport.namesUplink(label, 0).test(reason));
+    assertThat(AgentReport.namesUplink(LABEL, 0).test(reason)).isFalse();
     assertThat(requireNonNull(AgentReport.in(reason)).complaints())
         .startsWith("its uplink/vlan-0 has no link")
         .endsWith("1000 uplinks in all have no link");
@@ -86,13 +101,35 @@ class UplinksTest {
                 LABEL,
                 false,
                 false,
-                true));
+                true,
+                false,
+                ""));
     uplinks.needed(Set.of(Seat.mark(LABEL)));
     assertThat(uplinks.tend(bridge(rows))).isNull();
 
     uplinks.needed(Set.of(Vlans.mark(LABEL, 100)));
     assertThat(reason(uplinks, rows)).contains("its uplink/public adds a tag of its own");
+    uplinks.needed(Set.of());
+    assertThat(reason(uplinks, rows))
+        .as("also once its tenants have left")
+        .matches(AgentReport.namesUplink(LABEL, 100))
+        .matches(AgentReport.namesUplink(LABEL, 0).negate());
     assertThat(uplinks.tend(bridge(List.of(row(LABEL, false))))).isNull();
+  }
+
+  @Test
+  void anEarlierAgentsNoteKeepsItsMeaning() {
+    List<String> vlans = List.of(AgentReport.vlansCode(Seat.mark(LABEL)));
+    String own = requireNonNull(agent().tend(bridge(List.of(row("uplink/other", true)))));
+    for (String note : List.of("", own, own + "; " + AgentReport.unansweredBy(List.of("peer")))) {
+      String reason = requireNonNull(AgentReport.reasonFor(AgentReport.outdated(note, vlans)));
+      assertThat(reason).matches(AgentReport.namesUplink(LABEL, 100));
+      assertThat(AgentReport.namesUplink("uplink/other", 0).test(reason))
+          .isEqualTo(!note.isEmpty());
+      AgentReport report = requireNonNull(AgentReport.in(reason));
+      assertThat(report.complaints()).startsWith(AgentReport.OUTDATED).doesNotContain("#");
+      assertThat(report.unanswered()).hasSize(note.endsWith("peer") ? 1 : 0);
+    }
   }
 
   @Test
@@ -101,10 +138,10 @@ class UplinksTest {
     List<Interface> rows = List.of(row(LABEL, false));
     uplinks.needed(Set.of(Seat.mark(LABEL)));
     uplinks.muted(Set.of(1));
-    assertThat(reason(uplinks, rows)).matches(AgentReport.namesUplink(LABEL));
+    assertThat(reason(uplinks, rows)).matches(AgentReport.namesUplink(LABEL, 0));
     assertThat(reason(agent(), rows))
         .as("to the next agent, before it has read the ports")
-        .matches(AgentReport.namesUplink(LABEL));
+        .matches(AgentReport.namesUplink(LABEL, 0));
     uplinks.muted(Set.of(2));
     assertThat(uplinks.tend(bridge(rows))).isNull();
   }
@@ -118,7 +155,7 @@ class UplinksTest {
 
     Uplinks next = agent();
     String reason = reason(next, List.of());
-    assertThat(AgentReport.namesUplink(LABEL).test(reason)).isTrue();
+    assertThat(AgentReport.namesUplink(LABEL, 0).test(reason)).isTrue();
     assertThat(requireNonNull(AgentReport.in(reason)).reason()).isNull();
     next.muted(Set.of());
     assertThat(next.tend(bridge(List.of(row(LABEL, false), row(LABEL, true))))).isNull();

@@ -402,6 +402,35 @@ class PluggingTest {
     assertTogether(vm, app);
   }
 
+  /** A boot leaves the rows, takes the agent's notes, and gives Linux another id. */
+  @Test
+  void aNamesakeThatIsUpBeforeTheFirstAgentOfABootGetsNothingUntilItIsPluggedIn() {
+    Vm vm = running();
+    String seen = "ovs-vsctl --if-exists get interface %s external_ids:tern-seen";
+    Site.await("the row has its note", () -> !vm.onHypervisor(seen).isBlank());
+    site.withoutAgent(
+        vm.switchName(),
+        () -> {
+          vm.crash();
+          site.shell(
+              vm.switchName(),
+              """
+              rm "$OVS_RUNDIR"/tern-agent-br-int.devices "$OVS_RUNDIR"/tern-agent-br-int.guests
+              ovs-ofctl del-flows br-int table=242
+              ovs-vsctl set interface %1$s external_ids:tern-seen="$(%2$s | sed 's/^"[^ ]*/"earlier/')"
+              """
+                  .formatted(vm.device(), seen.formatted(vm.device())));
+          vm.startNamesake();
+          vm.setUp();
+        });
+    site.vm("bank", "later", "10.0.1.4", vm.switchName(), ALL_IN, ALL_OUT);
+    assertThat(Waiting.until(Duration.ofSeconds(3), () -> getsTheDatabasesPackets(vm))).isFalse();
+    assertGetsNothing(vm);
+
+    vm.plug();
+    assertTogether(vm, app);
+  }
+
   @Test
   void aLabelThatComesBeforeAnyDeviceIsForTheFirst() {
     Vm vm = site.unplugged(database.bind("hv-1"), "hv-1");
