@@ -87,4 +87,3 @@ A UDP flow that the groups allow in both directions is still contested, as betwe
 - A machine's gratuitous ARP reaches no guest, and no MLD report leaves, which a snooping switch needs. Both need a flood.
 - A guest sees the gateway's MAC as the source of every machine's packet. One that answers to that MAC, and not by ARP, is not heard.
 - A subnet always offers a default route, so a segment with no router cannot be told.
-- The MAC in a guest's neighbour discovery is not checked, so it can lead its own address's traffic to another MAC.

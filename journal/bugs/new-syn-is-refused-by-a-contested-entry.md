@@ -1,6 +1,6 @@
 # A new SYN can be refused by the contested entry of an older connection
 
-Status: open
+Status: fixed
 
 **Found by** the packet model with floods, in round 62 of seed 0. Both ports were ordinary ones, on one switch.
 
@@ -10,6 +10,6 @@ It happens with no flood, on rules that know of none, and also between two switc
 **Cause.** By reading: the segment left a contested entry at the server, of which only one side had spoken. The tracker took the SYN as valid for it, so it was not judged by its headers.
 `Guesses` then refuses an opener's claim on a contested entry.
 
-**Fix.** None was tried. A SYN could replace a contested entry.
+**Fix.** A SYN whose sender vouches for it is judged as a first packet, and replaces a contested entry if it is allowed.
 
-**Test.** `OpenersTest.aClientCallsAgainFromThePortNumberOfAForgottenConnection`, which is expected to fail.
+**Test.** `OpenersTest.aClientCallsAgainFromThePortNumberOfAForgottenConnection`.

@@ -1,6 +1,6 @@
 # An echo reply that nobody vouches for makes a running ping need an ingress rule
 
-Status: open
+Status: fixed
 
 **Found by** the packet model, in round 128 of seed 9102. Its conversation 121223 fails alone too.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The client's switch had only sent, and takes an unvouched answer for a [contest](unanswered-flow-outlives-its-rule.md). But an echo reply can open nothing.
 
-**Fix.** None was tried, for lack of time. An echo request could make its sender's switch sure, as a SYN does.
+**Fix.** A whole echo request makes its sender's switch sure, as a SYN does (`Roles.echoRequests`).
 
-**Test.** `OpenersTest.aPingNeedsNoIngressRuleAfterItsServersSwitchHasForgottenIt`, which is expected to fail. The packet model's `KnownFaults` lets such a packet be lost.
+**Test.** `OpenersTest.aPingNeedsNoIngressRuleAfterItsServersSwitchHasForgottenIt`. The packet model no longer excuses it.

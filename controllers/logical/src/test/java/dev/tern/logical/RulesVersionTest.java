@@ -45,7 +45,7 @@ class RulesVersionTest {
     METADATA_AND_NAMES("6ef14b17f8abc7b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "e7efb73c75fab546",
+        "88484d6660d5aa2b",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -69,7 +69,7 @@ class RulesVersionTest {
     QUESTIONS("668797745c9ec748", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "53cfb2f017c13c8e",
+        "82cd4b4059a9ffe8",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -83,12 +83,12 @@ class RulesVersionTest {
         Table.SENDER,
         Table.ORPHAN),
 
-    IPV6("e6d4dc15837d0d8", EnumSet.range(Table.ADMIT6, Table.TARGET)),
+    IPV6("97a0665ebc98a325", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
     BALANCERS("18209904562f728c", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("dd15a8b146b8eba2"),
+    CONNECTIONS("c56cb2899b1f64f5"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("f9c4aeed2705d7d1");

@@ -70,6 +70,10 @@ public enum MatchField {
   ICMPV6_CODE(Oxm.basic(30), Oxm.nicira(22), 8, Style.DECIMAL),
   /** Needs a match on the ICMPV6_TYPE of a neighbour solicitation or advertisement. */
   ND_TARGET(Oxm.basic(31), Oxm.nicira(23), 128, Style.IPV6),
+  /** The MAC in a solicitation's option. Writing it adds no option. */
+  ND_SLL(Oxm.basic(32), Oxm.nicira(24), 48, Style.MAC),
+  /** The same in an advertisement's. */
+  ND_TLL(Oxm.basic(33), Oxm.nicira(25), 48, Style.MAC),
   ARP_OP(Oxm.basic(21), Oxm.legacy(15), 16, Style.DECIMAL),
   ARP_SPA(Oxm.basic(22), Oxm.legacy(16), 32, Style.IPV4),
   ARP_TPA(Oxm.basic(23), Oxm.legacy(17), 32, Style.IPV4),

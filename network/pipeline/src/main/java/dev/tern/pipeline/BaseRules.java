@@ -74,6 +74,9 @@ public final class BaseRules {
     boolean ipv6 = match.value(MatchField.ETH_TYPE) == Packets.ETH_TYPE_IP6;
     boolean gateway =
         OF_GATEWAYS.contains(table)
+            || (table == Table.ENTRANCE
+                && match.value(MatchField.ETH_TYPE) == Packets.ETH_TYPE_ARP
+                && rule.priority() == 0)
             || requires(match, Register.TRANSLATING)
             || requires(match, Register.LEAVING);
     return (ipv6 ? SwitchFeature.IPV6.bit() : 0)

@@ -103,6 +103,8 @@ final class Guesses {
                 // The other end has lost one of its two rules, before it heard of the contest.
                 Table.ROLE.rule(PRIORITY, contested.and(VouchedRole.UNPROVEN_REPLY.made())),
                 Table.ROLE.rule(PRIORITY, opener, ALLOWED.set(0), orSwapped, Table.VERDICT.call()),
+                // A SYN begins another connection, if its sender may open one.
+                Roles.learn(PRIORITY + 2, opener.and(Packets.TCP_SYN).and(whole), 1),
                 Table.ROLE.rule(
                     PRIORITY,
                     guess.and(INBOUND.is(0)).and(IS_CONTESTED),

@@ -10,6 +10,7 @@ import dev.tern.model.AddressPair;
 import dev.tern.model.Cidr;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Port;
+import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -25,6 +26,11 @@ import java.util.List;
  * address is the one that follows from its MAC, and is filtered as its other addresses are.
  */
 record Listener(Port port, Port.Binding here, SubnetRecipe.Segment subnet) {
+  private static final Match UDP = IP.with(MatchField.IP_PROTO, Packets.UDP);
+
+  /** Above all else in {@link Table#FORWARD}. */
+  private static final int LOADING_PRIORITY = 7;
+
   static int mostRules(Port port) {
     return port.link().broadcast() ? 4 + 4 * port.pairs().size() : 0;
   }
@@ -32,7 +38,19 @@ record Listener(Port port, Port.Binding here, SubnetRecipe.Segment subnet) {
   static List<Rule> base() {
     return List.of(
         Switching.fromTunnel(Table.NEARBY, 2, IP6),
-        Table.NEARBY.rule(1, Match.ANY.with(ETH_DST, Packets.GATEWAY_MAC)));
+        Table.NEARBY.rule(1, Match.ANY.with(ETH_DST, Packets.GATEWAY_MAC)),
+        loadingThePort(UDP.with(MatchField.UDP_DST, Packets.DHCP_CLIENT).with(Fragment.NO)),
+        loadingThePort(UDP.with(Fragment.FIRST)));
+  }
+
+  /** A match cannot see a first fragment's ports, but an action can. */
+  private static Rule loadingThePort(Match datagram) {
+    return Table.FORWARD.rule(
+        LOADING_PRIORITY,
+        datagram.and(Register.PROTOCOL.is(0)),
+        Register.PROTOCOL.set(Packets.UDP),
+        Register.SERVICE_PORT.copyFrom(MatchField.UDP_DST),
+        Table.FORWARD.call());
   }
 
   static Rule alias(Port port, int network) {
@@ -50,7 +68,8 @@ record Listener(Port port, Port.Binding here, SubnetRecipe.Segment subnet) {
     }
     // It hears guests' requests, and could answer each at the client's own MAC.
     Match answer =
-        IP.with(MatchField.IP_PROTO, Packets.UDP).with(MatchField.UDP_DST, Packets.DHCP_CLIENT);
+        UDP.and(Register.PROTOCOL.is(Packets.UDP))
+            .and(Register.SERVICE_PORT.is(Packets.DHCP_CLIENT));
     rules.add(Table.FORWARD.rule(4, answer.and(Register.SEAT.is(here.seat()))));
     IpAddress ip6 = port.ip6();
     if (ip6 == null) {

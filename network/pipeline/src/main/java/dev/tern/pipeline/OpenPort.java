@@ -50,6 +50,14 @@ record OpenPort(Port port, Port.Binding here, int network) {
     return rules;
   }
 
+  /**
+   * It may send IPv6 though its subnet has none. No packet meets this rule, whose table gives every
+   * switch of the span the base rules for that.
+   */
+  static Rule usingIpv6(Port port, int network) {
+    return Table.SUBNET6.rule(Packets.ARP.and(Switching.to(network, port.mac())));
+  }
+
   /** Hands it a frame for a MAC that no port has. */
   static Action arrival(Port port, Port.Binding here) {
     var steps = new ArrayList<>(Switching.arrival(port, here));

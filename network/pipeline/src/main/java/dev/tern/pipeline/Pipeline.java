@@ -46,6 +46,7 @@ public final class Pipeline {
                   AddressBook.base(),
                   Gateways.base(),
                   Twins.AT_A_PORT.both(forBothFamilies()),
+                  Roles.echoRequests(),
                   RemoteAddresses.base(),
                   IcmpErrors.fromOutside(),
                   PortRanges.base(),

@@ -118,7 +118,10 @@ record ProviderLink(
       rules.add(entering(NEIGHBOUR_SOLICITATION.and(about), source, toThePort()));
       rules.add(
           Table.TO_SEGMENT.rule(
-              Segments.BARRED_PRIORITY + 1, asking.and(from).and(NO_PORT), send()));
+              Segments.BARRED_PRIORITY + 1,
+              asking.and(from).and(NO_PORT),
+              naming(MatchField.ND_SLL),
+              send()));
       rules.add(
           Table.ADMIT6.rule(
               LinkMessages.PRIORITY + 1,
@@ -126,9 +129,15 @@ record ProviderLink(
                   .and(NEIGHBOUR_ADVERTISEMENT)
                   .and(from)
                   .and(about),
+              naming(MatchField.ND_TLL),
               send()));
     }
     return rules;
+  }
+
+  /** Whatever MAC the guest has written in the option, its hearers learn the port's own. */
+  private Action naming(MatchField option) {
+    return Action.set(option, port.mac());
   }
 
   /**

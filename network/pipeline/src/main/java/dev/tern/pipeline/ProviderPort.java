@@ -13,6 +13,7 @@ import dev.tern.model.IpAddress;
 import dev.tern.model.PhysicalSegment;
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -23,8 +24,10 @@ import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Twins;
 import dev.tern.pipeline.core.VouchedRole;
+import dev.tern.universal.SettledPort;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -133,17 +136,26 @@ record ProviderPort(
   /** The zone is its priority, so an address that passes on never has two rules with one key. */
   private Rule entering(Cidr range) {
     Match toThePort = Register.LABEL_MARK.is(Segments.mark(segment)).with(ETH_DST, port.mac());
+    var actions =
+        new ArrayList<>(
+            Segments.taking(
+                Steps.of(
+                    Segments.lookingUpTheSource(subnet.network()),
+                    Register.choose(port, here),
+                    Register.INBOUND.set(1),
+                    Table.STRANGER.call())));
+    if (range.equals(Cidr.of(IpAddress.v4(port.ip())))
+        && here.equals(port.binding())
+        && port.migratingTo() == null) {
+      IpAddress ip6 = Objects.requireNonNullElse(port.ip6(), IpAddress.v6(0, 0));
+      actions.add(SettledPort.note(Switching.mark(port), new Bits(ip6.high(), ip6.low())));
+    }
     return Table.FROM_SEGMENT.rule(
         here.zone(),
         range.first().isV6()
             ? Packets.within(toThePort.and(Packets.IP6), MatchField.IPV6_DST, range)
             : Packets.within(toThePort.and(Packets.IP), MatchField.IP_DST, range),
-        Segments.taking(
-            Steps.of(
-                Segments.lookingUpTheSource(subnet.network()),
-                Register.choose(port, here),
-                Register.INBOUND.set(1),
-                Table.STRANGER.call())));
+        actions);
   }
 
   private Match own() {

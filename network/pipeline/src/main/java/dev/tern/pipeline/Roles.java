@@ -71,6 +71,30 @@ final class Roles {
         .toList();
   }
 
+  /** An echo request is never a reply, so it leaves no guess, as a SYN leaves none. */
+  static List<Rule> echoRequests() {
+    Match out = INBOUND.is(0).and(Register.FRAGMENTED.is(0));
+    return Stream.of(
+            IP.with(MatchField.IP_PROTO, Packets.ICMP)
+                .with(MatchField.ICMP_TYPE, Packets.ECHO_REQUEST),
+            Packets.IP6
+                .with(MatchField.IP_PROTO, Packets.ICMP6)
+                .with(MatchField.ICMPV6_TYPE, Packets.ECHO_REQUEST6))
+        .map(request -> opening(request.with(Fragment.NO).and(out)))
+        .toList();
+  }
+
+  private static Rule opening(Match first) {
+    return Table.ROLE.rule(
+        2,
+        first,
+        INGRESS.set(0),
+        VouchedRole.OPENER.make(),
+        JUDGE,
+        STORE.copyFrom(UNKNOWN),
+        VERDICT);
+  }
+
   /** {@link Table#PASSED} drops an unproven reply whose claim no rule here has withdrawn. */
   private static List<Rule> inbound() {
     Match in = INBOUND.is(1);
@@ -162,7 +186,7 @@ final class Roles {
         Table.DOUBT.call());
   }
 
-  private static Rule learn(int priority, Match match, int ingress) {
+  static Rule learn(int priority, Match match, int ingress) {
     return Table.ROLE.rule(priority, match, INGRESS.set(ingress), STORE.set(1), JUDGE, VERDICT);
   }
 
@@ -273,7 +297,7 @@ final class Roles {
             JUDGE,
             VERDICT),
         Table.ROLE.rule(3, sure, opener, JUDGE, VERDICT),
-        Table.ROLE.rule(2, syn, INGRESS.set(0), opener, JUDGE, ifUnknown, VERDICT),
+        opening(syn),
         Table.ROLE.rule(2, filtered.with(Fragment.FIRST).and(leaving), afterTrial(mark, asOpeners)),
         Table.ROLE.rule(
             1, filtered.with(Fragment.FIRST), afterTrial(FirstFragments.NOTE_TRIAL, asOpeners)),

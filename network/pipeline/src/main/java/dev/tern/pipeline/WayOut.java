@@ -132,8 +132,9 @@ final class WayOut {
   /** The agent hears from other gateways which routers have moved, if no controller tells it. */
   private static List<Rule> yielding() {
     Match flagged = Register.HUSHED.is(1);
-    var rules =
-        new ArrayList<>(List.of(Table.ENTRANCE.rule(1, flagged), Table.UPLINK.rule(3, flagged)));
+    var rules = new ArrayList<>(List.of(Table.UPLINK.rule(3, flagged)));
+    // Nobody here has taken the frame, so a provider port's goes on to the address's new gateway.
+    rules.add(Table.ENTRANCE.rule(1, flagged, ROUTER.set(0)));
     for (Match claim : Question.CLAIMS) {
       rules.add(Table.ADMIT.rule(1, claim, Table.FLAGS.call(), Table.ENTRANCE.call()));
       rules.add(Table.ENTRANCE.rule(2, claim.and(flagged), Asking.ask(Question.RIVAL)));

@@ -11,11 +11,12 @@ import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The VLANs of an uplink. Each has a mark of its own, so all other rules take it for an interface.
  * That is the uplink's mark with the VLAN in the highest bits, and with the lowest clear, which no
- * label's is. So the agent's three {@link #rules} serve every VLAN, and name none.
+ * label's is. So the agent's few {@link #rules} serve every VLAN, and name none.
  */
 public final class Vlans {
   /** Matches any frame with a tag. */
@@ -71,7 +72,14 @@ public final class Vlans {
                 Action.move(VLAN, TAG),
                 Action.set(MARK, uplink),
                 Action.resubmit(TO)));
-    return List.of(
-        untag.encode(), Rule.of(FROM, 1, anyVlan).encode(), Rule.of(TO, 0, anyVlan, tag).encode());
+    // A tag with the id 0 has only a priority.
+    Match onlyAPriority = Match.ANY.with(MatchField.VLAN_VID, 0).with(MARK, shared(uplink));
+    return Stream.of(
+            untag,
+            Rule.of(FROM, 1, anyVlan),
+            Rule.of(FROM, 2, onlyAPriority, Action.set(MARK, uplink)),
+            Rule.of(TO, 0, anyVlan, tag))
+        .map(Rule::encode)
+        .toList();
   }
 }

@@ -78,6 +78,7 @@ public final class Responder implements Runnable {
     QuotedPackets.register(handlers);
     GatewayAnswers.register(
         handlers, onKernel, signatures, new NeededUplinks(handlers, uplinks)::addressesNeed, ovs);
+    ProviderAnnouncer.register(handlers);
     AssociationTracker.register(handlers, onKernel);
     SharingAnswers.register(handlers, sharers, ovs, claims);
     return handlers;

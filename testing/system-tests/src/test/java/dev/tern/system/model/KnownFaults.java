@@ -39,8 +39,6 @@ final class KnownFaults {
                   && !packet.memory.serverHolds(),
           "call-through-a-migrating-appliance-is-contested",
           packet -> packet.verdicts.pickedUpByAnAppliance() && lacksItsReverse(packet),
-          "unproven-echo-reply-contests-a-ping",
-          packet -> packet.verdicts.echoedUnproven() && lacksItsReverse(packet),
           "measured-fragments-teach-no-unfiltered-server",
           KnownFaults::onlyItsClientTrackedTheFragments,
           "filtering-stalls-tcp-that-had-fragments",

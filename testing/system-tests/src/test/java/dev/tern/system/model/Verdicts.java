@@ -57,9 +57,6 @@ final class Verdicts {
   /** An appliance has met a sequence in its middle, and the rules allowed either part. */
   private boolean pickedUpByAnAppliance;
 
-  /** An echo reply that nobody vouched for has come to a client whose switch had only sent. */
-  private boolean echoedUnproven;
-
   /** An end, an address or a translation has changed, so the two ends may know different flows. */
   private boolean inherited;
 
@@ -87,10 +84,6 @@ final class Verdicts {
 
   boolean pickedUpByAnAppliance() {
     return pickedUpByAnAppliance;
-  }
-
-  boolean echoedUnproven() {
-    return echoedUnproven;
   }
 
   boolean inDoubt() {
@@ -382,14 +375,6 @@ final class Verdicts {
     if (due.isEmpty() && mayHaveArrived) {
       memory.mayHaveMissed();
     }
-    echoedUnproven |=
-        reply
-            && !body.opens()
-            && !dialogue.sequenced()
-            && mayHaveArrived
-            && twoWay
-            && memory.holds(0)
-            && !memory.rolesKnown();
     // An heir that has tracked nothing vouches for nothing, so even its answer may open a flow.
     turned |=
         reply

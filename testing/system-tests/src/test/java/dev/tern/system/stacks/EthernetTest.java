@@ -222,6 +222,27 @@ class EthernetTest {
     assertThat(hearers(rogue, udp(rogue.port().end(67), asker.port().end(69)), asker))
         .containsExactly(asker);
     assertThat(hearers(rogue, udp(rogue.port().end(67), asker.port().end(68)), asker)).isEmpty();
+    for (int service : List.of(68, 69)) {
+      var datagram =
+          new Datagram(Kind.UDP, rogue.port().end(67), asker.port().end(service), Datagram.TTL);
+      rogue.inject(Frames.as(17, datagram, 600, 2));
+      assertThat(asker.overheard().stream().anyMatch(Frames::hasUdpHeader))
+          .as("a first fragment for port %d arrives", service)
+          .isEqualTo(service == 69);
+    }
+  }
+
+  @Test
+  void anOpenPortsIpv6ReachesASwitchOnWhichNoTenantHasAny() {
+    site.deleteTenant("red");
+    site.tenant("red");
+    broadcast("red", true);
+    Vm sender = open("sender", "10.0.1.2", "hv-0");
+    Vm far = site.boot(site.port("red", "far", "10.0.1.3").patch("'filtered':false").bind("hv-1"));
+    byte[] frame =
+        Frames6.toGroup(sender.port().mac(), "fe80::77", "ff02::fb")
+            .plain(Frames6.UDP, "14e914e90008SSSS");
+    assertThat(hearers(sender, frame, far)).containsExactly(far);
   }
 
   /** In the first case the pairs are ranges, and in the second the addresses themselves. */

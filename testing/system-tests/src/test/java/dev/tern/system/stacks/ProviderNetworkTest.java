@@ -6,15 +6,21 @@ import static dev.tern.system.stacks.Rules.in;
 import static dev.tern.system.stacks.Rules.six;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.launcher.Waiting;
+import dev.tern.node.Json;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.Fabric;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.universal.Seat;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -476,6 +482,184 @@ class ProviderNetworkTest {
   }
 
   @Test
+  void aSilentGuestIsAnnouncedWhereverItSettles() {
+    provide("flat", 100);
+    site.install(ipv6("red"));
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-1");
+    awaitAnnouncement(vm);
+    vm.migrate("hv-2");
+    awaitAnnouncement(vm);
+
+    vm.port().patch("'migrating_to':'hv-1'");
+    vm.moveTo("hv-1");
+    Site.await("it is mapped", () -> vm.mappedAs(vm.port().label()));
+    overheardFrom(vm);
+    assertThat(Waiting.until(Duration.ofSeconds(1), () -> !overheardFrom(vm).isEmpty()))
+        .as("while its guest may be at either end")
+        .isFalse();
+    vm.moveTo("hv-2");
+    vm.port().patch("'migrating_to':null");
+    awaitAnnouncement(vm);
+  }
+
+  /** Waits for all three rounds, in both families. */
+  private static void awaitAnnouncement(Vm vm) {
+    var heard = new ArrayList<String>();
+    Site.await(
+        vm + " is announced",
+        () -> {
+          heard.addAll(overheardFrom(vm));
+          return heard.size() >= 6;
+        });
+    assertThat(heard).allMatch(ProviderNetworkTest::isAnnouncement);
+    assertThat(heard).anyMatch(frame -> frame.contains(Frames6.hex(vm.port().ip6())));
+  }
+
+  @Test
+  void aGuestsNeighbourDiscoveryNamesOnlyItsOwnMac() {
+    provide("flat", null);
+    site.install(ipv6("red"));
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-1");
+    String mac = vm.port().mac();
+    String ip = vm.port().ip6();
+    String foreign = "024200000007";
+    for (byte[] frame :
+        List.of(
+            Frames6.toGroup(mac, ip, "ff02::1:ff00:1")
+                .plain(Frames6.ICMP, "8700SSSS00000000" + Frames6.hex(NEAR6) + "0101" + foreign),
+            new Frames6(mac, ip, MAC, NEAR6)
+                .plain(Frames6.ICMP, "8800SSSS60000000" + Frames6.hex(ip) + "0201" + foreign))) {
+      assertThat(sent(vm, HexFormat.of().formatHex(frame)))
+          .singleElement()
+          .matches(heard -> heard.endsWith(mac.replace(":", "")));
+    }
+  }
+
+  @Test
+  void aPortReachesAnothersPairOutsideTheSubnet() {
+    provide("lab", 100);
+    Vm holder = site.vm("red", "holder", "10.0.1.2", "hv-1", ALL_IN);
+    Vm guest = site.vm("red", "guest", "10.0.1.3", "hv-2", ALL_OUT);
+    holder.port().patch("'allowed_address_pairs':[{'ip':'198.18.5.4'}]");
+    holder.run("ip address add 198.18.5.4/32 dev eth0");
+    guest.run("ip route add 198.18.5.4 via 10.0.1.2");
+    assertThat(guest.pings("198.18.5.4", 56)).isTrue();
+  }
+
+  @Test
+  void aGuestOnACutOffGatewayReachesTheAddressesThatThatHasLost() {
+    provide("lab", 100);
+    site.install(
+        """
+        {'op':'put','kind':'tenant','name':'blue'},
+        {'op':'put','kind':'router','tenant':'blue','name':'r','external_network':'lab','external_ip':'10.0.1.201'},
+        {'op':'put','kind':'network','tenant':'blue','name':'b'},
+        {'op':'put','kind':'subnet','tenant':'blue','name':'b','network':'b','router':'r','cidr':'10.0.2.0/24'}""");
+    site.vm("blue", "vm", "10.0.2.2", "hv-2", ALL_IN);
+    site.install(
+        "{'op':'put','kind':'floating_ip','tenant':'blue','name':'f','external_network':'lab','ip':'10.0.1.200','port':'vm'}");
+    Vm guest = site.vm("red", "vm", "10.0.1.2", "hv-1", ALL_OUT);
+    assertThat(guest.pings("10.0.1.200", 56)).isTrue();
+
+    site.rack().call("hold_controllers", "hv-1", true);
+    try {
+      String heir =
+          "{'op':'patch','kind':'external_network','name':'lab','switches':['hv-1','hv-2']}";
+      site.client().change(List.of(Json.MAPPER.readTree(heir.replace('\'', '"'))));
+      Site.await(
+          "the former gateway yields",
+          () -> site.shell("hv-1", "ovs-ofctl dump-flows br-int table=247").contains("reg1="));
+      Site.await("the guest reaches the heir", () -> guest.pingsAtOnce("10.0.1.200"));
+    } finally {
+      site.rack().call("hold_controllers", "hv-1", false);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10.0.1.2", "10.0.2.2"})
+  void aGuestsPingOfAMachineOutlivesItsIngressRules(String ip) {
+    provide("lab", 100);
+    attachRouter();
+    Vm vm = site.vm("red", "vm", ip, "hv-2", ALL_OUT, ALL_IN);
+    BooleanSupplier answered =
+        () ->
+            site.rack().call("ping", vm.device(), NEAR, 56, Site.PATIENCE_SECONDS, 77).asBoolean();
+    assertThat(answered.getAsBoolean()).isTrue();
+    vm.port().allow(ALL_OUT);
+    assertThat(answered.getAsBoolean()).isTrue();
+  }
+
+  @Test
+  @KnownBug("provider-flow-dies-with-unrelated-rule")
+  void soDoesItsUdpFlow() {
+    provide("lab", 100);
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-2", ALL_OUT, ALL_IN);
+    Connection flow =
+        new Outside(site)
+            .connection("udp", vm.device(), "10.0.1.2", 0, "lab", NEAR, 51820, 0)
+            .orElseThrow();
+    assertThat(flow.ways()).allMatch(way -> way.carries(100));
+    vm.port().allow(ALL_OUT);
+    KnownBugs.demand(() -> assertThat(Connection.leaking(flow.ways())).hasSize(2));
+  }
+
+  @Test
+  void aTagWithOnlyAPriorityNamesNoVlan() {
+    provide("flat", null);
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-1", ALL_IN);
+    String frame = udp(new End(MAC, NEAR, 4000), vm.port().end(53));
+    assertThat(reaches(vm, frame, 0xa000)).isTrue();
+    assertThat(reaches(vm, frame, 0xa000, 0xa000)).isFalse();
+    declare("flat", 100);
+    assertThat(reaches(vm, frame, 100)).isTrue();
+    assertThat(reaches(vm, frame, 100, 0xa000)).as("before the VLAN's").isFalse();
+    assertThat(reaches(vm, frame, 0xa000, 100)).as("behind it").isFalse();
+  }
+
+  @Test
+  void aGatewayWhoseUplinkAddsATagLosesItsVlans() {
+    String gateway = routerBehindTwoGateways();
+    site.shell(gateway, "ovs-vsctl set interface trunk external_ids:tern-tagged=true");
+    try {
+      Site.await("it is replaced", () -> !gateway().equals(gateway));
+    } finally {
+      site.shell(gateway, "ovs-vsctl remove interface trunk external_ids tern-tagged");
+    }
+  }
+
+  /** The test writes the pulse and the uplink's rule as the agent of 0.7.0 does. */
+  @Test
+  void aGatewayWithAnOldAgentIsNamedAndLosesItsVlans() {
+    String gateway = routerBehindTwoGateways();
+    site.withoutAgent(
+        gateway,
+        () -> {
+          site.shell(
+              gateway,
+              """
+              ovs-ofctl -O OpenFlow15 add-flow br-int table=242,priority=0,cookie=2,actions=note:00
+              ovs-ofctl -O OpenFlow15 add-flow br-int table=241,priority=0,xreg6=0,xreg7=0x%x,actions="""
+                  .formatted(Seat.mark("uplink/lab")));
+          Site.await("it is named", () -> site.troubles().contains("of an earlier release"));
+          Site.await("it is replaced", () -> !gateway().equals(gateway));
+        });
+    Site.await("the new agent is not", () -> !site.troubles().contains("agent"));
+  }
+
+  private static String routerBehindTwoGateways() {
+    declare("lab", 100);
+    site.install(
+        """
+        {'op':'patch','kind':'external_network','name':'lab','switches':['hv-1','hv-2'],'down_switches':[]},
+        {'op':'put','kind':'router','tenant':'red','name':'r','external_network':'lab'}""");
+    return gateway();
+  }
+
+  private static String gateway() {
+    return new Outside(site).gateway();
+  }
+
+  @Test
   void aHypervisorWithoutTheUplinkSaysSo() {
     provide("lab", 100);
     Port port = site.port("red", "vm", "10.0.1.2").bind("hv-0");
@@ -493,6 +677,7 @@ class ProviderNetworkTest {
         {'op':'put','kind':'tenant','name':'red'}"""
             .formatted(machine, vlan));
     site.shell(machine, "ip neighbour flush dev eth0");
+    site.rack().call("forget_macs", machine); // An earlier test's guest had the same MAC elsewhere.
   }
 
   private static void provide(String machine, Integer vlan) {
@@ -566,7 +751,19 @@ class ProviderNetworkTest {
     return heardFrom(vm);
   }
 
+  /** Its agent may still be announcing it. */
   private static List<String> heardFrom(Vm vm) {
+    return overheardFrom(vm).stream().filter(frame -> !isAnnouncement(frame)).toList();
+  }
+
+  /** An ARP request for its sender's address, or an advertisement to all. */
+  private static boolean isAnnouncement(String frame) {
+    return frame.startsWith("0806", 24)
+        ? frame.regionMatches(56, frame, 76, 8)
+        : frame.startsWith("333300000001") && frame.startsWith("88", 108);
+  }
+
+  private static List<String> overheardFrom(Vm vm) {
     String mac = vm.port().mac().replace(":", "");
     return site.rack()
         .call("overheard", "flat")

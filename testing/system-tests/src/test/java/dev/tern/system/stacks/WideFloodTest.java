@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.field.Limits;
 import dev.tern.node.Json;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
@@ -13,8 +15,10 @@ import dev.tern.system.packets.Datagram.Kind;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -88,6 +92,40 @@ class WideFloodTest {
     } finally {
       save(1, _ -> "{'op':'delete','kind':'tenant','name':'red','cascade':true}");
     }
+  }
+
+  @Test
+  @KnownBug("senders-groups-drop-a-fragmented-flood")
+  void aSendersGroupsCostAFragmentedFloodNoReceiver() {
+    site.tenant("blue");
+    site.install("{'op':'patch','kind':'network','tenant':'blue','name':'a','broadcast':true}");
+    Vm sender = site.vm("blue", "sender", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm far = site.vm("blue", "far", "10.0.1.3", "hv-1", ALL_IN);
+    site.install(
+        IntStream.range(0, 9)
+            .mapToObj(
+                "{'op':'put','kind':'security_group','tenant':'blue','name':'g%d','rules':[]}"
+                    ::formatted)
+            .collect(Collectors.joining(",")));
+    site.install(
+        IntStream.range(0, 100)
+            .mapToObj(
+                "{'op':'put','kind':'port','tenant':'blue','name':'p%d','subnet':'a','switch':'hv-0','security_groups':['g0','g1','far']}"
+                    ::formatted)
+            .collect(Collectors.joining(",")));
+    var all = new End(Datagram.BROADCAST, "10.0.1.255", 53);
+    var datagram = new Datagram(Kind.UDP, sender.port().end(4000), all, Datagram.TTL);
+    BooleanSupplier arrives =
+        () -> {
+          far.overheard();
+          sender.inject(Frames.fragments(datagram, 2, 600));
+          return far.overheard().stream().filter(Frames::isIp).count() == 2;
+        };
+    assertThat(arrives.getAsBoolean()).isTrue();
+    sender
+        .port()
+        .patch("'security_groups':['g0','g1','g2','g3','g4','g5','g6','g7','g8','sender']");
+    KnownBugs.demand(() -> assertThat(arrives.getAsBoolean()).isTrue());
   }
 
   private static long copiesForAbsentSwitches(Vm sender, String frame) {

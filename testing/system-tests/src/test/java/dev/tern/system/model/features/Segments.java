@@ -135,13 +135,25 @@ final class Segments implements Feature {
           Optional.of(Solicitations.advertisement(six, machine, Ipv6.sender(bytes)))
               .filter(
                   _ -> Ipv6.address(six.payload(bytes), Ip.ICMP_HEADER).equals(machine.address()));
-    } else if (type != 0x8035) {
+    } else if (type != 0x8035 && !announces(world, bytes, mac)) {
       return Optional.empty();
     }
     return Optional.of(
         answer.filter(_ -> mac.equals(routersMac(world))).stream()
             .map(each -> new Frame(frame.plug(), each))
             .toList());
+  }
+
+  /** Whether the frame is an advertisement to all, of its sender's address and MAC. */
+  private static boolean announces(World world, byte[] frame, String mac) {
+    if (!Ipv6.carries(frame, Ipv6.ICMP)
+        || !HexFormat.of().formatHex(frame, 0, 6).equals("333300000001")) {
+      return false;
+    }
+    byte[] message = world.feature(Ipv6.class).payload(frame);
+    return (message[0] & 0xff) == Solicitations.SOLICITATION + 1
+        && Ipv6.address(message, Ip.ICMP_HEADER).equals(Ipv6.sender(frame).address())
+        && HexFormat.ofDelimiter(":").formatHex(message).endsWith(mac);
   }
 
   /** The router takes a port's new address for a machine's, if a sender's switch does. */
