@@ -85,7 +85,9 @@ class StoredFormatTest {
     "8, data",
     "8, backup",
     "9, data",
-    "9, backup"
+    "9, backup",
+    "10, data",
+    "10, backup"
   })
   void stillGivesTheSameResources(int format, String source, @TempDir Path dir) throws IOException {
     Path stored = RESOURCES.resolve("format-" + format);
@@ -141,9 +143,10 @@ class StoredFormatTest {
   }
 
   /** The group is from before the snapshot, so no replay writes this part of the past again. */
-  @Test
-  void theStoredPastIsRead(@TempDir Path dir) throws IOException {
-    Path stored = RESOURCES.resolve("format-9");
+  @ParameterizedTest
+  @ValueSource(ints = {9, 10})
+  void theStoredPastIsRead(int format, @TempDir Path dir) throws IOException {
+    Path stored = RESOURCES.resolve("format-" + format);
     try (Ports ports = Ports.reserve(SoleInput.PORTS)) {
       var cluster = SoleInput.cluster(ports, new Tuning(Map.of("past_hours", 876_000L)));
       lay(stored.resolve("data"), cluster, dir);
@@ -220,7 +223,7 @@ class StoredFormatTest {
 
   static Stream<String> fixtures() {
     return Stream.concat(
-        IntStream.rangeClosed(1, 8)
+        IntStream.rangeClosed(1, 9)
             .mapToObj(format -> "format-" + format)
             .flatMap(folder -> Stream.of(folder + "/data", folder + "/backup")),
         Stream.of(
@@ -231,10 +234,11 @@ class StoredFormatTest {
             "wide-0.1.0.zip"));
   }
 
-  /** A member that has not raised its level must write what those of release 0.7.0 read. */
-  @Test
-  void anImageOfFormat8IsWrittenBackAsItWasStored() throws IOException {
-    assertThat(bytes(loaded(8))).isEqualTo(image(8));
+  /** A member that has not raised its level must write what those of 0.7.0 or 0.8.0 read. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9})
+  void anImageOfAPeersFormatIsWrittenBackAsItWasStored(int format) throws IOException {
+    assertThat(bytes(loaded(format))).isEqualTo(image(format));
   }
 
   @ParameterizedTest
@@ -297,7 +301,8 @@ class StoredFormatTest {
             .add(expected(6))
             .add(expected(7))
             .add(expected(8))
-            .add(expected(9));
+            .add(expected(9))
+            .add(expected(10));
     assertThat(stored.findValuesAsString("kind"))
         .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
     List<String> fields =
