@@ -9,9 +9,15 @@
 | Each bundle makes the rules match one more unused bit, so that the switch deletes flows and changes none | It needs new rules in every pass and an edit in every bundle, which is the main job's path. It too empties the cache at each change |
 | **Cache exact flows only** (`upcall/disable-megaflows`) | Chosen |
 
-Only the last was built. Two exact flows are the same or apart, whatever the rules, so it covers every release's rules and every kind of change. It holds while the agent is down. The switch forgets it at a restart, but then passes nothing until an agent has written the map, and that sets it first.
+Only the last was built. Two exact flows are the same or apart, whatever the rules, so it covers every release's rules and every kind of change. It holds while the agent is down. The switch forgets it at a restart, but then passes nothing until an agent has written the map, and that sets it within milliseconds, which also empties the cache.
 
 It is done only in user space, and only where `ovs-appctl version` names a release that is not known to be mended. The kernel datapath finds a flow by its id.
 
 **Cost.** On those switches each connection has flows of its own again, and its first packets are translated. It applies to all bridges of that `ovs-vswitchd`. Each start of the agent empties the cache once.
-The forwarding tests turn wide flows back on whenever they empty the cache, since those are harder on the rules. Once, with exact flows, `ConnectionsTest`, `NoisyNeighbourTest`, `WideFloodTest` and `SwitchCachesTest` passed, but for the one that counts flows.
+A revocation waits until the switch has gone through its cache, which it keeps to about a second's work.
+
+**The first form leaked.** An exact flow matches all that the switch has parsed, and the key by which it is looked up lacks the headers of IGMP, and of each family's ICMP in the other. So such a flow could never be changed.
+A tester's IGMP outlived every revocation, and reached another tenant's guest that got the deleted port's number. The agent now keeps those four kinds out by rules of its own, and turns exact flows on only once it has read them back.
+By `flow_wildcards_init_for_packet`, no other header is matched and missing from the key. To delete such flows after each change would have kept IGMP, but would leak while the agent is down.
+
+The forwarding tests keep wide flows, since those are harder on the rules, unless `-Dtern.exact.flows=true` is given. `RevokedFlowsTest` and the tests on a local cluster's switches run with exact ones.

@@ -120,6 +120,9 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
     String datapathId = "%016x".formatted(number + 1);
     String type = KERNEL ? "system" : "netdev";
     attachWith(name, "--no-tls", "--datapath-id", datapathId, "--datapath-type", type);
+    if (!Boolean.getBoolean("tern.exact.flows")) { // Wide flows are harder on the rules.
+      vsctl(name, List.of("set", "bridge", "br-int", "external_ids:tern-exact-flows=off"));
+    }
     return Map.of(
         "op",
         "put",

@@ -146,11 +146,8 @@ public final class Binder implements Runnable {
           news |= woken.getAndSet(false);
           Database.Reading reading = database.reading();
           calledAt = view.called() ? System.nanoTime() : calledAt;
-          if (reading != null) {
-            exactFlows.look(reading.bridge());
-          }
           if (news) {
-            look(view, reading, reopener, latch);
+            look(view, reading, reopener, latch, exactFlows);
             noFlooding.flag(view.takeNewcomers());
           }
         }
@@ -197,7 +194,11 @@ public final class Binder implements Runnable {
   }
 
   private void look(
-      SwitchView view, Database.@Nullable Reading reading, Reopener reopener, SavedRulesLatch latch)
+      SwitchView view,
+      Database.@Nullable Reading reading,
+      Reopener reopener,
+      SavedRulesLatch latch,
+      ExactFlows exactFlows)
       throws IOException {
     called = view.called();
     if (reading != null) {
@@ -226,6 +227,7 @@ public final class Binder implements Runnable {
           mapper.entries(rows, holds.withoutNamesakes(rows, view.ports()), readSince, entries);
     }
     Set<EncodedRule> rules = new HashSet<>(standing);
+    rules.addAll(exactFlows.look(reading == null ? null : reading.bridge(), view));
     if (rollback.behind()) {
       entries = Set.of();
       rules.add(SavedRulesLatch.BOLT);

@@ -3,10 +3,18 @@ package dev.tern.agent.map;
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.InterfaceMap;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,9 +33,29 @@ final class ExactFlows {
   /** The first mended release of 3.0, 3.1 and 3.2. All from 3.3 on are mended. */
   private static final List<Integer> MENDED_PATCHES = List.of(5, 3, 1);
 
+  /**
+   * The bridge's setting that turns this off, for a build that has the fix under an older number.
+   */
+  private static final String SETTING = "tern-exact-flows";
+
+  /**
+   * An exact flow of these protocols matches headers that its key lacks, so the switch could never
+   * change it. They are kept out: IGMP, and each family's ICMP in the other.
+   */
+  private static final Set<EncodedRule> BARS =
+      Set.of(bar(0x0800, 2), bar(0x86dd, 2), bar(0x0800, 58), bar(0x86dd, 1));
+
+  private enum Flows {
+    UNKNOWN,
+    WIDE,
+    EXACT
+  }
+
   private final LocalSwitch ovs;
   private final Complaints complaints;
-  private boolean settled;
+  private @Nullable Boolean mended;
+  private boolean written;
+  private Flows flows = Flows.UNKNOWN;
 
   /** It is good for one connection, since the switch forgets the setting when it restarts. */
   ExactFlows(LocalSwitch ovs, Complaints complaints) {
@@ -35,19 +63,51 @@ final class ExactFlows {
     this.complaints = complaints;
   }
 
-  void look(Bridge bridge) {
-    if (settled || !bridge.inUserSpace()) {
-      return;
+  private static EncodedRule bar(int family, int protocol) {
+    Match match = Match.ANY.with(MatchField.ETH_TYPE, family).with(MatchField.IP_PROTO, protocol);
+    return Rule.of(InterfaceMap.FROM, 0xfffe, match, SavedRulesLatch.LOSE_PORT).encode();
+  }
+
+  /**
+   * Returns the rules to keep in the map. Flows turn exact once the switch is seen to have them.
+   */
+  Set<EncodedRule> look(@Nullable Bridge bridge, SwitchView view) {
+    Set<EncodedRule> held = BARS.stream().filter(view::has).collect(Collectors.toSet());
+    if (bridge == null || !bridge.inUserSpace()) {
+      return held;
     }
     try {
-      if (!mended(ovs.control("version", List.of()))) {
-        ovs.control("upcall/disable-megaflows", List.of()); // That empties the cache too.
-        LOG.info("this Open vSwitch can keep a revoked flow, so it now caches exact flows only");
+      if (mended == null) {
+        mended = mended(ovs.control("version", List.of()));
       }
-      settled = true;
+      boolean needed = !mended && !"off".equals(bridge.externalIds().get(SETTING));
+      if (needed && !held.equals(BARS)) {
+        flows = Flows.UNKNOWN;
+        if (written) { // The switch has refused or lost them.
+          view.readAgainSoon();
+        } else {
+          view.readAgain();
+        }
+        written = true;
+      } else if (!mended) {
+        turn(needed ? Flows.EXACT : Flows.WIDE);
+      }
       complaints.set(TOPIC, null);
+      return needed ? BARS : Set.of();
     } catch (IOException e) {
       complaints.set(TOPIC, "a revocation may miss its cached flows: " + e.getMessage());
+      view.readAgainSoon();
+      return held;
+    }
+  }
+
+  /** Either command empties the cache. */
+  private void turn(Flows wanted) throws IOException {
+    if (flows != wanted) {
+      boolean exact = wanted == Flows.EXACT;
+      ovs.control(exact ? "upcall/disable-megaflows" : "upcall/enable-megaflows", List.of());
+      LOG.info("the switch now caches {} flows", exact ? "only exact" : "wide");
+      flows = wanted;
     }
   }
 

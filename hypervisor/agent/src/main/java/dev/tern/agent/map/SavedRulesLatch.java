@@ -31,6 +31,9 @@ final class SavedRulesLatch {
   private static final Slice KEPT_PORT = XREG7.slice(0, Integer.SIZE);
   private static final Slice ZERO = XREG7.slice(Integer.SIZE, Integer.SIZE);
 
+  /** In {@link InterfaceMap#FROM}, it leaves a packet from nowhere, which no rule admits. */
+  static final Action LOSE_PORT = Action.move(ZERO, IN_PORT.all());
+
   static final Set<EncodedRule> RULES =
       Set.of(
           Rule.of(
@@ -38,7 +41,7 @@ final class SavedRulesLatch {
                   1,
                   Match.ANY.with(XREG7, 0),
                   Action.move(IN_PORT.all(), KEPT_PORT),
-                  Action.move(ZERO, IN_PORT.all()),
+                  LOSE_PORT,
                   Action.gotoTable(EMPTY))
               .encode(),
           Rule.of(
@@ -51,8 +54,7 @@ final class SavedRulesLatch {
               .encode());
 
   /** For rules that are known to be older. A port that is plugged in by number needs no map. */
-  static final EncodedRule BOLT =
-      Rule.of(InterfaceMap.FROM, 0xffff, Match.ANY, Action.move(ZERO, IN_PORT.all())).encode();
+  static final EncodedRule BOLT = Rule.of(InterfaceMap.FROM, 0xffff, Match.ANY, LOSE_PORT).encode();
 
   private static final Logger LOG = LoggerFactory.getLogger(SavedRulesLatch.class);
 

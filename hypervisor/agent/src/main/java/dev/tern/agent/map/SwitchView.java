@@ -237,6 +237,11 @@ final class SwitchView {
     outdated = true;
   }
 
+  /** The same, at the next beat. */
+  void readAgainSoon() {
+    doubtful = true;
+  }
+
   Map<Integer, SwitchPort> ports() {
     return ports;
   }

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.Json;
 import dev.tern.system.packets.Datagram.Kind;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Unlike the site's changes, these leave the switches' caches as Open vSwitch keeps them. */
@@ -25,11 +28,42 @@ class RevokedFlowsTest extends AtAGateway {
 
   private Vm server;
 
+  @BeforeAll
+  static void leaveTheCacheToTheAgent() {
+    site.shell("hv-1", "ovs-vsctl remove bridge br-int external_ids tern-exact-flows");
+  }
+
+  /** An exact flow matches all that the switch has parsed, which depends on the protocol. */
+  @Test
+  void everyProtocolIsStopped() {
+    site.install("{'op':'patch','kind':'subnet','tenant':'red','name':'a','cidr6':'fd00:1::/64'}");
+    server = silent("vm", "10.0.1.2", "hv-1", Rules.ALL_IN, Rules.six(Rules.ALL_IN));
+    Vm client = silent("client", "10.0.1.3", "hv-1", Rules.ALL_OUT, Rules.six(Rules.ALL_OUT));
+    Port from = client.port();
+    Port to = server.port();
+    List<byte[]> frames = new ArrayList<>();
+    for (int protocol = 1; protocol < 140; protocol++) {
+      frames.add(Frames.as(protocol, packet(Kind.UDP, from.end(2048), to.end(5000)), 40, 1)[0]);
+      frames.add(
+          new Frames6(from.mac(), from.ip6(), to.mac(), to.ip6())
+              .plain(protocol, "16000102".repeat(10)));
+    }
+    IntSupplier arriving =
+        () -> {
+          frames.forEach(client::inject);
+          return server.overheard().size();
+        };
+    Site.await("most pass", () -> arriving.getAsInt() > frames.size() / 2);
+    assertThat(arriving.getAsInt()).isPositive();
+    allow(Stream.empty());
+    Site.await("none passes", () -> arriving.getAsInt() == 0);
+  }
+
   @Test
   void aClientWhoseFlowLiesWithinAWiderOneIsStopped() {
     server = silent("vm", "10.0.1.2", "hv-1", WEB);
     outside.floatTo("vm");
-    site.rack().restart("hv-1"); // The agent alone sets it up.
+    site.restart("hv-1"); // It forgets what the agent has set.
     Site.await("anybody is let in at the other port", () -> arrivesTwice(80));
     List<String> clients = OFFICES.stream().map(range -> range.replaceAll("/.*", "")).toList();
 

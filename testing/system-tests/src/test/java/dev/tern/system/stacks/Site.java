@@ -167,14 +167,9 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
     return answer;
   }
 
-  /**
-   * Open vSwitch brings its cache up to date by itself, but only just after it has confirmed. In
-   * user space this also turns wide flows back on, if the agent has turned them off, so that the
-   * rules meet them as on a later release.
-   */
+  /** Open vSwitch brings its cache up to date by itself, but only just after it has confirmed. */
   public void forgetCachedVerdicts() {
-    String emptying = Rack.KERNEL ? "revalidator/purge" : "upcall/enable-megaflows";
-    Rack.SWITCHES.forEach(name -> rack.appctl(name, emptying));
+    Rack.SWITCHES.forEach(name -> rack.appctl(name, "revalidator/purge"));
   }
 
   /**
