@@ -77,7 +77,10 @@ class ProviderNetworkTest {
       Site.await(
           host + " has its uplinks",
           () -> {
-            String map = site.shell(host, "ovs-ofctl -O OpenFlow15 dump-flows br-int table=240");
+            String map =
+                site.shell(
+                    host,
+                    "ovs-ofctl -O OpenFlow15 dump-flows br-int table=240 | sed -n /in_port=/p");
             return Stream.of("flat", "lab")
                 .allMatch(name -> map.contains(Long.toHexString(Seat.mark("uplink/" + name))));
           });

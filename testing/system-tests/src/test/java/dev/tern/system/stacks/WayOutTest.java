@@ -182,7 +182,9 @@ class WayOutTest {
     String mark = Long.toHexString(Seat.mark("uplink/public"));
     BooleanSupplier mapped =
         () ->
-            site.shell(dark, "ovs-ofctl -O OpenFlow15 dump-flows br-int table=240").contains(mark);
+            site.shell(dark, "ovs-ofctl -O OpenFlow15 dump-flows br-int table=240")
+                .lines()
+                .anyMatch(rule -> rule.contains("in_port=") && rule.contains(mark));
     BooleanSupplier missed = () -> site.troubles().contains("\"its agent is not running");
     BooleanSupplier replaced = () -> !outside.gateway().equals(dark);
     site.withoutAgent(
