@@ -37,7 +37,8 @@ The first gate read an operation's form, and [was wrong both ways](bugs/full-dis
 
 A change that would be refused anyway gets that refusal, which the log keeps for its key. A retry gets its first answer.
 A narrower rule may replace a wider one, but the count may not grow, or one rule could become a thousand in each group.
-Revocations end when a tenant has nothing left, and repeats never do. So only repeats, and long answers, count against the allowance.
+**A wrong guess** was that only repeats need an allowance, since revocations end when a tenant has nothing left. But a rule can be narrowed 65,535 times, and each answer is kept. So all counts, and repeats may take only half, which leaves the tenant room for true revocations.
+Many tenants together, or an operator, can still use the reserve up.
 
 ## Limits
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -273,6 +274,7 @@ class FullDiskTest {
                         "x".repeat(250)))
             .toList();
     client.change(same);
+    client.change(IntStream.range(0, 500).mapToObj(n -> groupUpTo(n, 60_000)).toList());
     inputs().forEach(FullDiskTest::fill);
     inputs().forEach(node -> awaitAdvice(node, "its disk is full"));
     assertRefused();
@@ -280,9 +282,33 @@ class FullDiskTest {
       loud.useToken(token);
       loud.change(same);
       assertThatThrownBy(() -> IntStream.range(0, 20).forEach(_ -> loud.change(same)))
-          .hasMessageContaining("has sent too much that changes nothing");
+          .hasMessageContaining("has used its share of the last room");
       loud.call("DELETE", "/v1/tenants/loud/networks/n0", null);
+
+      // Each of these takes a little away.
+      IntConsumer narrow =
+          step ->
+              loud.change(
+                  IntStream.range(0, 500).mapToObj(n -> groupUpTo(n, 60_000 - step)).toList());
+      narrow.accept(1);
+      assertThatThrownBy(() -> IntStream.range(2, 100).forEach(narrow))
+          .hasMessageContaining("has used its share of the last room");
     }
+  }
+
+  private static Map<String, Object> groupUpTo(int number, int port) {
+    var rule = Map.of("direction", "ingress", "protocol", "tcp", "port_min", 1, "port_max", port);
+    return Map.of(
+        "op",
+        "put",
+        "kind",
+        "security_group",
+        "tenant",
+        "loud",
+        "name",
+        "g" + number,
+        "rules",
+        List.of(rule));
   }
 
   private static void assertRefused() {

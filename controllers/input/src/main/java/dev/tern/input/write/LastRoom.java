@@ -24,20 +24,25 @@ import org.jspecify.annotations.Nullable;
  * Keeps the reserves of full disks for revocations. Each change is tried first, and enters the log
  * only if it does nothing but take access away. Thread-safe.
  *
- * <p>A tenant can revoke only what it has, but could repeat itself without end, and the log keeps
- * each answer. So it has an allowance for the bytes that its revocations do not need.
+ * <p>The log keeps each answer, and a tenant could repeat itself, or narrow a rule, almost without
+ * end. So it has an allowance, of which only half may go to what its revocations do not need.
  */
 public final class LastRoom {
   private static final int NEEDED_BYTES_PER_RESOURCE = 1024;
-  private static final int ALLOWED_BYTES = 1 << 20;
+  private static final int ALLOWED_BYTES = 2 << 20;
+
+  /** What a change takes beside its command and its resources. */
+  private static final int OVERHEAD_BYTES = 128;
 
   /** As long as an answer is kept. */
   private static final long PERIOD_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  private record Spent(long all, long needless) {}
+
   private final Configuration configuration;
   private final ForeignSwitches foreign;
   private final Workers workers;
-  private final Map<Integer, Long> spent = new HashMap<>();
+  private final Map<Integer, Spent> spent = new HashMap<>();
   private long periodBegan = System.nanoTime();
 
   public LastRoom(Configuration configuration, ForeignSwitches foreign, Workers workers) {
@@ -83,14 +88,14 @@ public final class LastRoom {
               .mapToLong(view -> Wire.toBytes(view.fields()::encode).length)
               .sum();
       long needed = (long) NEEDED_BYTES_PER_RESOURCE * run.revoking().resources();
-      return spend(call, bytes + answered - needed) ? null : overspent(lack);
+      return spend(call, bytes + answered, needed) ? null : overspent(lack);
     } catch (Refusal refusal) {
       Result refused = new Result.Refused(refusal.problem());
       if (change.idempotencyKey() == null || refusal.problem().temporary()) {
         return () -> completedFuture(refused);
       }
       // The log must keep it, or another try with that key could still be saved.
-      return spend(call, bytes + NEEDED_BYTES_PER_RESOURCE)
+      return spend(call, bytes + NEEDED_BYTES_PER_RESOURCE, 0)
           ? () ->
               configuration
                   .submit(new Command.Refuse(refusal.problem(), command))
@@ -117,30 +122,33 @@ public final class LastRoom {
   /** Comes before a refused change is sent to the log, to ask for an earlier answer. */
   void spendOn(Call call, Command command) {
     String lack = configuration.lackOfRoom();
-    if (lack != null && call.idempotencyKey() != null && !spend(call, command.encode().length)) {
+    if (lack != null && call.idempotencyKey() != null && !spend(call, command.encode().length, 0)) {
       var _ = overspent(lack).get();
     }
   }
 
-  private synchronized boolean spend(Call call, long bytes) {
-    if (bytes <= 0 || call.access().isOperator()) {
+  private synchronized boolean spend(Call call, long bytes, long needed) {
+    if (call.access().isOperator()) {
       return true;
     }
     if (System.nanoTime() - periodBegan > PERIOD_NANOS) {
       periodBegan = System.nanoTime();
       spent.clear();
     }
-    long sum = spent.getOrDefault(call.access().key(), 0L) + bytes;
-    if (sum <= ALLOWED_BYTES) {
-      spent.put(call.access().key(), sum);
+    Spent before = spent.getOrDefault(call.access().key(), new Spent(0, 0));
+    long more = bytes + OVERHEAD_BYTES;
+    var after = new Spent(before.all + more, before.needless + Math.max(0, more - needed));
+    boolean fits = after.all <= ALLOWED_BYTES && after.needless <= ALLOWED_BYTES / 2;
+    if (fits) {
+      spent.put(call.access().key(), after);
     }
-    return sum <= ALLOWED_BYTES;
+    return fits;
   }
 
   private static Supplier<CompletableFuture<Result>> overspent(String lack) {
     return refusing(
         lack,
-        "this tenant has sent too much that changes nothing; send only what takes access away");
+        "this tenant has used its share of the last room; leave out what changes nothing, wait 10 minutes, or ask an operator");
   }
 
   private static Supplier<CompletableFuture<Result>> refusing(String lack, String reason) {
