@@ -285,7 +285,12 @@ public final class RevertPlan {
       return;
     }
     Fields has = present == null ? Fields.EMPTY : writable(present, now, now.notes(present));
-    Fields wanted = writable(old, then, then.notes(old));
+    Fields notes = then.notes(old);
+    if (old.kind() == Kind.TENANT && Former.areUnkept(notes)) {
+      notes = present == null ? Fields.EMPTY : now.notes(present);
+      note(name, "its labels and description of that moment were not kept");
+    }
+    Fields wanted = writable(old, then, notes);
     if (old instanceof Port port) {
       wanted = ports.fieldsOf(name, port, wanted, has);
     } else if (old.kind() == Kind.TENANT) {

@@ -193,7 +193,6 @@ public final class Catalog implements Resources {
   }
 
   public View view(Access access, Resource resource) {
-    Former.checkKept(resource, this);
     return new Views(this).of(resource, access);
   }
 

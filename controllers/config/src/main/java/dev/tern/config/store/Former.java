@@ -2,8 +2,6 @@ package dev.tern.config.store;
 
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.Limits;
-import dev.tern.config.field.Problem.Code;
-import dev.tern.config.field.Refusal;
 import dev.tern.config.schema.Schema;
 import dev.tern.model.Kind;
 import dev.tern.model.LoadBalancer;
@@ -14,7 +12,6 @@ import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.StoredId;
 import dev.tern.model.StoredIds;
-import dev.tern.model.Tenant;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -61,7 +58,10 @@ public record Former(
   /** Stands for a tenant's own notes that were not kept. No change can write one so long. */
   private static final Fields UNKEPT =
       Fields.EMPTY.with(
-          Schema.of(Kind.TENANT).description, "?".repeat(Limits.DESCRIPTION_LENGTH + 1));
+          Schema.of(Kind.TENANT).description,
+          String.format(
+              "%-" + (Limits.DESCRIPTION_LENGTH + 1) + "s",
+              "(its labels and description of that moment were not kept)"));
 
   /** Whether a tenant has rewritten itself, which changes only its labels and its description. */
   public boolean isSelfDescription() {
@@ -73,14 +73,9 @@ public record Former(
     return new Former(kind, owner, key, resource, UNKEPT, writer, heirOf);
   }
 
-  /** Refuses to show a tenant of an earlier state if its notes then were not kept. */
-  static void checkKept(@Nullable Resource resource, Catalog then) {
-    if (resource instanceof Tenant && then.notes(resource).equals(UNKEPT)) {
-      throw new Refusal(
-          Code.GONE,
-          "tenant %s then rewrote its own labels more often than this input controller could keep"
-              .formatted(resource.name()));
-    }
+  /** Whether these notes of an earlier state only say that the true ones were not kept. */
+  public static boolean areUnkept(Fields notes) {
+    return notes.equals(UNKEPT);
   }
 
   public static Former of(Resource old, Fields notes, Writer writer) {

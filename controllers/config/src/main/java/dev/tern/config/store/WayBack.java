@@ -69,7 +69,6 @@ public final class WayBack {
     }
     if (earlier == null) {
       then = rewind.catalog(group, tenant, () -> past.hold(INDEXED_BYTES));
-      Former.checkKept(then.find(this.name), then);
     } else {
       rewind.undo(earlier.undone);
       line.undo(earlier.line);

@@ -39,9 +39,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +66,9 @@ public final class PastTrail implements AutoCloseable {
 
   /** A tenant may fill one in so many bytes of a file, counted before they are deflated. */
   private static final int TENANTS_SHARE = 8;
+
+  /** A tenant's own notes that have stood for so long are kept even past its share. */
+  private static final long LASTING_MILLIS = 2000;
 
   /** While the disk hangs or fails, groups beyond this weight are skipped, as by a snapshot. */
   private static final int MOST_WEIGHT = 500_000;
@@ -102,6 +105,7 @@ public final class PastTrail implements AutoCloseable {
   /** A tenant's descriptions of itself count apart, under its key with the bits turned. */
   private final Int2LongMap openBytesByOwner = new Int2LongOpenHashMap();
 
+  private final Int2LongMap describedAt = new Int2LongOpenHashMap();
   private @Nullable Run unwritten;
   private long written;
 
@@ -361,20 +365,26 @@ public final class PastTrail implements AutoCloseable {
   private List<Step> withinShares(List<Step> steps) {
     long share = room.fileBytes() / TENANTS_SHARE;
     ArrayBuf one = ArrayBuf.empty(1 << 8);
-    UnaryOperator<Former> cut =
-        former -> {
+    BiFunction<Former, Long, Former> cut =
+        (former, millis) -> {
           if (!former.isSelfDescription()) {
             return former;
           }
+          boolean lasted = millis - describedAt.put(former.key(), (long) millis) >= LASTING_MILLIS;
           former.write(one.clear());
-          if (openBytesByOwner.mergeLong(~former.key(), one.writerIndex(), Long::sum) <= share) {
+          if (openBytesByOwner.mergeLong(~former.key(), one.writerIndex(), Long::sum) <= share
+              || lasted) {
             return former;
           }
           dropped.tell(former.key(), "it rewrites its own labels too often");
           return former.withNotesUnkept();
         };
     return steps.stream()
-        .map(step -> new Step(step.millis(), step.formers().stream().map(cut).toList()))
+        .map(
+            step ->
+                new Step(
+                    step.millis(),
+                    step.formers().stream().map(it -> cut.apply(it, step.millis())).toList()))
         .toList();
   }
 
@@ -402,6 +412,7 @@ public final class PastTrail implements AutoCloseable {
     open = AuditFile.named(folder, files.isEmpty() ? 1 : files.getLast().firstGroup() + 1, millis);
     openBytes = 0;
     openBytesByOwner.clear();
+    describedAt.clear();
     return open;
   }
 

@@ -25,9 +25,6 @@ final class TrailRoom {
 
   private static final int LEAST_FILE_BYTES = 64 << 10;
 
-  /** When room is short, all the files that are apart keep no more than one in so many bytes. */
-  private static final int APART_SHARE = 8;
-
   private final Path folder;
   private final long mostBytes;
   private final long keptMillis;
@@ -88,9 +85,7 @@ final class TrailRoom {
         apart.deleteBefore(files.get(i).firstGroup());
         boolean last = i == files.size() - 1;
         boolean old = beganLongAgo(files.subList(i + 1, files.size()), now);
-        while (!old
-            && apart.bytes()
-                > Math.max(room - shared, last ? 0 : Math.max(0, room) / APART_SHARE)) {
+        while (!old && apart.bytes() > Math.max(0, room - shared) && (last || apart.crowds(room))) {
           onCutShort.accept(apart.deleteOneOfLargest());
         }
         bytesKept = shared + apart.bytes();
@@ -136,9 +131,23 @@ final class TrailRoom {
       }
     }
 
+    /**
+     * Whether these must go before an older shared file does: all take over half of the room, or
+     * one tenant over a quarter with more than its newest file.
+     */
+    boolean crowds(long room) {
+      return bytes > room / 2
+          || (largest().getValue() > room / 4
+              && Objects.requireNonNull(files.get(largest().getKey())).size() > 1);
+    }
+
+    private Map.Entry<Integer, Long> largest() {
+      return Collections.max(bytesOf.entrySet(), Map.Entry.comparingByValue());
+    }
+
     /** Returns whose it was. */
     int deleteOneOfLargest() throws IOException {
-      int owner = Collections.max(bytesOf.entrySet(), Map.Entry.comparingByValue()).getKey();
+      int owner = largest().getKey();
       delete(Objects.requireNonNull(files.get(owner)).removeFirst());
       return owner;
     }

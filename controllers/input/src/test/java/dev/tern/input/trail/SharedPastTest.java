@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.config.Driver;
+import dev.tern.config.change.RevertPlan;
 import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -171,14 +174,60 @@ class SharedPastTest {
       trail.add(driver.lastGroup, 0);
     }
 
+    long lasting = driver.machine.position().group();
+    Driver.accepted(driver.send(token, null, "patch tenant acme {description: 'later'}"));
+    trail.add(driver.lastGroup, 5000);
+
     assertThat(markAt("bolt", quiet)).isEqualTo(quiet);
-    assertThat(markAt("bolt", quiet + 500)).isEqualTo(quiet + 1);
     assertThat(markAt("acme", first)).isEqualTo(first);
-    assertThatThrownBy(() -> markAt("acme", quiet + 500)).hasMessageContaining("its own labels");
-    Catalog all = new WayBack(search(), driver.catalog(), quiet + 500, "", null).then();
-    assertThat(all.view(Access.OPERATOR, all.find(ResourceName.ofTenant("bolt")))).isNotNull();
-    assertThatThrownBy(() -> all.view(Access.OPERATOR, all.find(ResourceName.ofTenant("acme"))))
-        .hasMessageContaining("its own labels");
+    assertThat(markAt("acme", quiet + 500)).isEqualTo(first);
+    assertThat(acmeAt(quiet + 500)).contains("were not kept").doesNotContain("k0");
+    assertThat(acmeAt(lasting)).contains("k0").doesNotContain("were not kept");
+
+    var way = new WayBack(search(), driver.catalog(), quiet + 500, "acme", null);
+    var plan =
+        new RevertPlan(way, way.then().find(ResourceName.ofTenant("acme")), Access.OPERATOR, false);
+    Driver.accepted(driver.submit(Caller.OPERATOR, new Change(plan.ops(), null)));
+    assertThat(plan.shortfalls().toString()).contains("were not kept");
+    assertThat(driver.field("tenant acme", "description")).isEqualTo("later");
+  }
+
+  private String acmeAt(long group) throws IOException {
+    Catalog all = new WayBack(search(), driver.catalog(), group, "", null).then();
+    return all.view(Access.OPERATOR, all.find(ResourceName.ofTenant("acme"))).toJson();
+  }
+
+  @Test
+  void oneLargeChangeOutlastsOlderStatesThoughTheRoomIsFull() throws IOException {
+    open(Map.of("past_bytes", 256L << 10));
+    trail.start();
+    IntFunction<String> wordy =
+        n -> "put port acme/p%d {subnet: 'web', description: '%s'}".formatted(n, noise(6));
+    change(IntStream.range(0, 250).mapToObj(wordy).toArray(String[]::new));
+    Runnable others = () -> change("patch tenant bolt {description: '%s'}".formatted(noise(6)));
+    long oldest = mark("bolt");
+    for (int turn = 0; turn < 2000; turn++) {
+      others.run();
+      flush();
+    }
+    long before = mark("acme");
+    change(IntStream.range(0, 250).mapToObj(wordy).toArray(String[]::new));
+    trail.sync();
+    for (int turn = 0; turn < 300; turn++) {
+      others.run();
+      flush();
+    }
+
+    assertThat(markAt("acme", before)).isEqualTo(before);
+    assertThat(ApartFile.in(folder).getLast().path().toFile().length()).isGreaterThan(32 << 10);
+    assertThatThrownBy(() -> markAt("bolt", oldest)).hasMessageContaining("is before");
+  }
+
+  private static String noise(int uuids) {
+    return Stream.generate(UUID::randomUUID)
+        .limit(uuids)
+        .map(UUID::toString)
+        .collect(Collectors.joining());
   }
 
   @Test
