@@ -24,7 +24,7 @@ Only the last was built.
 - `ApartParts` has its own thread, and serves the tenant with the least queued first. A search reads queued parts from memory, and waits for nobody.
 - Past 500,000 queued formers, the tenant with the most loses its oldest. When the room is used up, the oldest shared file goes, with what is apart of it. But while one tenant has over a quarter of the room, or all that is apart over half, the largest tenant's oldest files go first. The first rule cut all that is apart to an eighth, and a tester showed that it forgot one large deletion within seconds.
 - Every search reads the formers of the tenants themselves, so those cannot go apart. A tenant that rewrites its own labels past such a share has those left out that stood for under 2 s. A read then says so in their place, and a revert keeps the present ones and names that. At first this was a 410, which a tester showed to end the operator's list of tenants.
-- A tenant's revert also looks through other tenants' ports for its interface ids. It skips what has been dropped of those.
+- A tenant's revert also looks through other tenants' ports for its interface ids. If any of those have been dropped since, a port comes back unbound, and is named. At first they were just skipped, and a tester got a guest back that another tenant had had.
 - A snapshot waits at most 2 s for queued parts. A crash loses those that are older than the snapshot, at that member and for that tenant.
 - A failed write stays queued, and is done again each second. If the shared queue fills meanwhile, the groups after that become one leap.
 - A block with parts apart has a new format number, so release 0.8.0 takes it for the end of its past.

@@ -11,4 +11,8 @@ A tenant could also push all others out of the 16 GiB, and one failed write ende
 
 **Fix.** What a tenant writes beyond its share of a file goes to a queue and files of its own, and only that is dropped when time or room is short. A failed write is tried again. Every loss is logged. See [the design](../shared-past.md).
 
+**What a tester found in the first form.** A full room forgot one large deletion at once, labels that were not kept ended the list of tenants, and a tenant's revert could take a guest that a dropped part had. The design has each.
+
+**What is left.** While a busy tenant's parts are dropped, another tenant's own revert across that time leaves its deleted ports for an operator to bind.
+
 **Test.** `SharedPastTest`.

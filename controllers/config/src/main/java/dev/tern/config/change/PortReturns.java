@@ -78,7 +78,7 @@ final class PortReturns {
       shortfalls.accept(name, "it was deleted, and another port has taken its place");
     } else {
       Sighting guest = guests.latestOf(id, name);
-      plugs = byOperator || isItsOwnDelete(guest, name);
+      plugs = byOperator || (isItsOwnDelete(guest, name) && !guests.mayHavePassedOn(id));
       latest = guest.own() && plugs ? fieldsOf(guest) : has;
       guests.namesakesSince(id, name).forEach(each -> restraints.add(fieldsOf(each)));
       if (guest.own()) {

@@ -44,7 +44,7 @@ public final class Guests implements Past.Reader {
   }
 
   /** What a finished one has seen. */
-  record Seen(List<Sighting> sightings, boolean leapt, boolean everyOwner) {}
+  record Seen(List<Sighting> sightings, boolean leapt, boolean everyOwner, int sure) {}
 
   private final Catalog now;
   private final Past past;
@@ -63,6 +63,9 @@ public final class Guests implements Past.Reader {
   private final Map<String, Integer> lockedByName = new HashMap<>();
   private final Map<String, Integer> limitedByName = new HashMap<>();
   private boolean leapt;
+
+  /** So many sightings came after all that has been dropped of other tenants. */
+  private int sure = Integer.MAX_VALUE;
 
   Guests(Catalog now, Past past, IntPredicate isOwn, boolean everyOwner) {
     this.now = now;
@@ -98,6 +101,16 @@ public final class Guests implements Past.Reader {
   @Override
   public boolean needsAllOf(int owner) {
     return isOwn.test(owner);
+  }
+
+  @Override
+  public void lacksSome() {
+    sure = Math.min(sure, sightings.size());
+  }
+
+  /** Whether another tenant may have had the guest since its latest form that is known. */
+  public boolean mayHavePassedOn(String id) {
+    return byId.getOrDefault(id, 0) >= sure;
   }
 
   @Override
@@ -153,13 +166,18 @@ public final class Guests implements Past.Reader {
   /** Goes on with one that began at the group which this has reached. */
   void undo(Seen earlier) {
     if (!leapt) {
-      earlier.sightings.forEach(this::note);
+      for (int i = 0; i < earlier.sightings.size(); i++) {
+        if (i == earlier.sure) {
+          lacksSome();
+        }
+        note(earlier.sightings.get(i));
+      }
       leapt = earlier.leapt;
     }
   }
 
   Seen seen() {
-    return new Seen(sightings, leapt, everyOwner);
+    return new Seen(sightings, leapt, everyOwner, sure);
   }
 
   /**

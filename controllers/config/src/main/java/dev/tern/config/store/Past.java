@@ -13,6 +13,9 @@ public interface Past {
       return true;
     }
 
+    /** Some such formers have been dropped, among or after the next. */
+    default void lacksSome() {}
+
     /** False for one that it would ignore. This is asked early, and in any order. */
     default boolean mayNeed(Former former) {
       return true;

@@ -177,6 +177,8 @@ public final class PastSearch implements Past {
           "this tenant has changed more than this input controller could keep, so its past here"
               + " begins with group "
               + block.to());
+    } else if (part == null) {
+      reader.lacksSome();
     }
     for (int i = 0; part != null && i < steps.size(); i++) {
       List<Former> formers = steps.get(i).formers();

@@ -129,6 +129,31 @@ class SharedPastTest {
   }
 
   @Test
+  void anotherTenantThenGetsNoGuestBackThatMayHavePassedToIt() throws IOException {
+    var token = Caller.Token.of("secret");
+    driver.apply(new Command.IssueToken("bolt", token));
+    addPorts();
+    String guest = "/vm {subnet: 'web', switch: 'hv-1', iface_id: 'guest'}";
+    open(Map.of());
+    long made = change("put port bolt" + guest);
+    Driver.accepted(driver.send(token, null, "delete port bolt/vm"));
+    trail.add(driver.lastGroup, 0);
+    for (int turn = 0; turn < 130; turn++) {
+      move(turn);
+      if (turn == 15) {
+        change("put port acme" + guest);
+        change("delete port acme/vm");
+      }
+      flush();
+    }
+
+    var way = new WayBack(search(), driver.catalog(), made, "bolt", null);
+    Resource bolt = way.then().find(ResourceName.ofTenant("bolt"));
+    var plan = new RevertPlan(way, bolt, driver.machine.accessOf(token), true);
+    assertThat(plan.shortfalls().toString()).contains("only an operator can bind it again");
+  }
+
+  @Test
   void soDoesOneThatOutgrowsTheRoom() throws IOException {
     long room = 256 << 10;
     open(Map.of("past_bytes", room));
