@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
   private static final long STEP_NANOS = 500_000_000;
@@ -630,13 +631,15 @@ class PlannerTest {
     assertThat(farm.map.number()).isZero();
   }
 
-  @Test
-  void newChassisNodesThatReachNoSwitchNeverGetBothPlacesOfAShard() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, 1, 1.5, 2, 3})
+  void newChassisNodesThatReachNoSwitchNeverGetBothPlacesOfAShard(double secondsApart) {
     var pair = new Farm("ab", "ab");
     for (String name : List.of("deaf-0", "deaf-1")) {
       pair.add(Layer.CHASSIS, name, name);
       pair.life(name).work = WorkState.BLOCKED;
       pair.life(name).dialingNanos = 6 * STEP_NANOS;
+      pair.run(secondsApart);
     }
     for (int step = 0; step < 400; step++) {
       pair.run(0.5);
