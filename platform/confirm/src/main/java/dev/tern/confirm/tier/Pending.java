@@ -16,7 +16,6 @@ import java.util.function.IntPredicate;
  */
 public record Pending(
     List<LaggingSwitch> switches, Shards undecided, boolean allAway, IntPredicate among) {
-  private static final IntPredicate ALL = _ -> true;
   public static final Pending NONE = new Pending(List.of(), Shards.NONE);
 
   public Pending(List<LaggingSwitch> switches, Shards undecided) {
@@ -24,7 +23,7 @@ public record Pending(
   }
 
   public Pending(List<LaggingSwitch> switches, Shards undecided, boolean allAway) {
-    this(switches, undecided, allAway, ALL);
+    this(switches, undecided, allAway, _ -> true);
   }
 
   public Pending onlyShards() {
