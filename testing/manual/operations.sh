@@ -109,7 +109,7 @@ resize() {
   copy_cluster_file
   for each in $(nodes .inputs); do on "$(host "$each")" "echo TERN_CLUSTER=/etc/tern/$file >>/etc/tern/$each.env"; done
   restart_in_turn .inputs
-  operator 'tern certs --cluster prod/deployment.json --revoke-former'
+  within operator 'tern certs --cluster prod/deployment.json --revoke-former'
   read -r each unit <<<"$old"
   spread_revocations "${unit#*@}" "$each"
   works resize

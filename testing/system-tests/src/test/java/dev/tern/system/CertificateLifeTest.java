@@ -203,6 +203,17 @@ class CertificateLifeTest {
     }
   }
 
+  /** As when it still lists the tier of a release that was given up. */
+  @Test
+  void aFileThatLacksARunningControllerRevokesNothing() throws Exception {
+    Path file = dir.resolve(Deployment.FILE);
+    Files.writeString(file, Files.readString(file).replace("chassis-0", "chassis-7"));
+    var refused = Cli.run("certs", "--cluster", file.toString(), "--revoke-former");
+    assertThat(refused.exitCode()).isNotZero();
+    assertThat(refused.err()).contains("the cluster uses chassis-0");
+    assertThat(tls.resolve("chassis-0.key")).exists();
+  }
+
   private String certs(String... options) {
     var words =
         new ArrayList<>(List.of("certs", "--cluster", dir.resolve(Deployment.FILE).toString()));

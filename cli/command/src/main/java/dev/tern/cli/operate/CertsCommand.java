@@ -2,12 +2,19 @@ package dev.tern.cli.operate;
 
 import dev.tern.cli.common.OutputOptions;
 import dev.tern.cli.common.ResourceFinder;
+import dev.tern.client.ApiAccess;
+import dev.tern.client.RefusedException;
+import dev.tern.client.TernClient;
+import dev.tern.client.UnavailableException;
 import dev.tern.daemon.ClusterOption;
 import dev.tern.daemon.Converters;
 import dev.tern.launcher.Authority;
+import dev.tern.launcher.NodeCalls;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +35,8 @@ import picocli.CommandLine.Option;
 public final class CertsCommand implements Runnable {
   /** RFC 5280's bound on a common name. */
   private static final int LONGEST_NAME = 64;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   @Mixin ClusterOption clusterFile = new ClusterOption();
 
@@ -66,6 +75,33 @@ public final class CertsCommand implements Runnable {
 
   @Mixin OutputOptions output = new OutputOptions();
 
+  /**
+   * The file may list a tier that was given up, or that has yet to take over. A cluster that does
+   * not answer stops nothing, since its certificates may be the cause.
+   */
+  private void requireRunningNodes(ClusterFile cluster) {
+    Path access = clusterFile.file.resolveSibling("cluster.json");
+    if (!Files.exists(access)) {
+      return;
+    }
+    List<String> unlisted;
+    try (var api = new TernClient(ApiAccess.read(access), PATIENCE)) {
+      unlisted =
+          new NodeCalls(api, _ -> {})
+              .all()
+              .map(node -> node.path("name").asString())
+              .filter(name -> cluster.members().stream().noneMatch(it -> it.name().equals(name)))
+              .toList();
+    } catch (UnavailableException | RefusedException _) {
+      return;
+    }
+    if (!unlisted.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the cluster uses %s, which %s lacks; list them there again, or finish the upgrade or resize first"
+              .formatted(String.join(", ", unlisted), clusterFile.file));
+    }
+  }
+
   @Override
   public void run() {
     switches = switches.stream().map(ResourceFinder::typed).toList();
@@ -81,6 +117,9 @@ public final class CertsCommand implements Runnable {
     if (folder == null) {
       throw new IllegalArgumentException(
           clusterFile.file + " names no folder; add \"tls\": \"tls\"");
+    }
+    if (renew || revokeFormer || step == Step.SIGN) {
+      requireRunningNodes(cluster);
     }
     var authority = Authority.open(Path.of(folder));
     var made = new LinkedHashSet<>(authority.issueFor(cluster));
