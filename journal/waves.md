@@ -13,7 +13,7 @@ Only the chosen options were built.
 | --- | --- | --- |
 | What keeps two tiers apart | the owner stops writing when it is told; the owner serves until the other has swapped the version | The second, which is how takeovers worked already. The order then needs no agreement, no change waits for a wave, and a switch that refuses the rules stays served. Going back is the same code with the versions exchanged |
 | Where the order is kept | in each switch's record; in the map; in a command of its own | A command. A record would make the rules depend on it, and reach a node only through a logical layer that may be the broken part. An input controller of 0.7.0 would drop an addition to the map |
-| The same at level 8, where nothing new may be logged | no waves; a file on each member; memory | Memory, with chassis nodes passing the newest on to every input controller. If all forget it, a new rollout counts what the new tier holds as moved |
+| The same at level 8, where nothing new may be logged | no waves; a file on each member; memory | Memory, with chassis nodes passing the newest on to every input controller. If all forget it, a new rollout counts what the new tier holds as moved. [That failed](rollout-orders.md) |
 | A node with an old order | nothing; a lease | An order lets a node take switches for 1 s after a member with a majority has repeated it. Otherwise a tier that is cut off from the input layer takes back each switch that the other takes. Safety does not rest on it |
 | The way back to 0.7.0 | none; the new tier writes 0.7.0's name into the version, so that the old tier finds its table wrong and repairs it | None. The swap would be sound, but nothing shows that rules 7 read the connections that rules 8 have marked as they should |
 | The old tier is stopped early | wait for an operator; give the rest to the new tier | The rest goes after 5 s, since saved changes must arrive within 10 s. Not after going back: those rules are known to be bad |

@@ -9,12 +9,21 @@ The switch moves forward from what was put back, and is current as soon as the s
 
 **Cause.** Only a node that has just loaded asks for the commit point. A standby goes by the table's version, and here that no longer shows what the switch has held.
 
-**Not fixed.** All of these are reasoned, and none was built.
+**Mended in part.** A replica that takes over now writes nothing below the last group that its twin reported. If the table is older than the switch has confirmed, it asks for the commit point first. That ends the story above.
 
-| Idea | Why not |
-| --- | --- |
-| Wait for the twin's last reported group | The twin writes before it reports, so this only narrows the window |
-| Ask for the commit point if the version is older than the twin has confirmed | It misses a table that was put back to just the standby's group |
-| Ask for it at every takeover, before the first write | This would close it. But each failover would wait for the leader, and one twin's death would end all repairs while there is none |
+**What is left.** The twin writes a group that it never reports, as when its machine dies. The standby lacks at least two of that switch's updates. And the table is put back, before the standby reads it, to a version that the standby takes for the present one.
 
-**Test.** `InstallTest.aStandbyThatIsBehindWritesNoOlderGroupOverATableThatWasPutBack`.
+**The whole fix was built, and lost** ([the patch](../../experiments/ask-at-takeover.patch)). It asks for the commit point at every takeover, and writes nothing older. All three tests pass with it.
+But a standby is as far behind the log as the logical layer is, and then waits that long again. The slowest install, in simulation, when one chassis controller dies:
+
+| The logical layer trails by | Before, and now | With the question |
+| --- | --- | --- |
+| nothing | 3 ms | 3 ms |
+| 1 s | 1.0 s | 2.0 s |
+| 3 s | 3.0 s | 6.0 s |
+| 6 s, which admission allows | 6.0 s | 11.0 s |
+| nothing, with no leader | 3 ms | none in 20 s |
+
+So it breaks the bound of 10 s under load and one fault. Not built: a note of the newest group at the agent, and a monitor of the version rule at the standby, which costs each bundle two more messages.
+
+**Tests.** In `InstallTest`: `aStandbyThatIsBehindWritesNoOlderGroupOverATableThatWasPutBack` and `norOneThatIsOlderThanItsTwinHasReported` pass. `norOneThatIsOlderThanItsTwinHadYetToReport` is expected to fail.

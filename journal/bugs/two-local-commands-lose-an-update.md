@@ -1,6 +1,6 @@
-# A local cluster forgets the nodes that were added while `tern chaos` held a fault
+# A local cluster forgot the nodes that were added while `tern chaos` held a fault
 
-Status: open
+Status: fixed
 
 **Found by** `testing/record --seed 14413 --upgrade-from` 0.7.0, in [the last check of 0.8.0](../final-checks-0.8.0.md#the-records).
 
@@ -13,6 +13,6 @@ It also shows with `tern chaos pause hv-0 --for 20s`, and `tern node add logical
 **Cause.** Each command reads `cluster.json` once, and `LocalCluster.update` writes its own copy back with no lock between processes. Mending a fault does that, even if it starts no node.
 That code is as old as the launcher. Only local clusters have the file.
 
-**Until it is fixed,** run no command that adds or removes local nodes while a fault is held with `--for`. A fix would lock the file and read it again for each update.
+**Fix.** Each update locks `cluster.lock`, reads the file again and edits that. A command starts no node that another has retired meanwhile.
 
-**Test.** It has none.
+**Test.** `LocalProceduresTest.aCommandThatHoldsAFaultForgetsNoNodeThatAnotherAddsMeanwhile`.
