@@ -328,6 +328,8 @@ public final class Configuration {
   }
 
   /**
+   * Whether the log takes a command of this size.
+   *
    * @param sent as {@link Deflated} has left it
    * @param spare the bytes that may yet be added
    */
