@@ -103,7 +103,10 @@ final class Commands {
       case Command.Lost(var stays) -> state.installed.lost.put(stays);
       case Command.LimitAnswers(String member, long bytes) -> state.rooms.set(member, bytes);
       case Command.Allow(Budget budget) -> state.spending.follow(budget);
-      case Command.RaiseLevel _, Command.ReportUsage _, Command.TellRefused _ -> {}
+      case Command.RaiseLevel _,
+          Command.ReportUsage _,
+          Command.TellRefused _,
+          Command.Withdraw _ -> {}
       case Command.ReportUp(var seats, long seen) ->
           seats.forEach((key, taken) -> state.upPorts.report(state.store, key, taken, seen));
     }

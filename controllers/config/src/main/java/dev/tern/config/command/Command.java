@@ -376,6 +376,19 @@ public sealed interface Command {
   }
 
   /**
+   * Tells the other input controllers of deferred changes that will not use their turns. The state
+   * machine passes over it.
+   */
+  record Withdraw(List<Long> tickets) implements Command {
+    public static final byte TYPE = 42;
+
+    @Override
+    public int level() {
+      return FeatureLevel.STRICT;
+    }
+  }
+
+  /**
    * A change that was {@link Result.Deferred deferred}, and has been given its turn.
    *
    * @param change a {@link Submit} or a {@link Conditional}
@@ -457,6 +470,8 @@ public sealed interface Command {
                 next.write(out.writeByte(Roll.TYPE).writeLong(began).writeInt(step));
             case ReportUsage() -> out.writeByte(ReportUsage.TYPE);
             case Allow(Budget budget) -> budget.write(out.writeByte(Budget.TYPE));
+            case Withdraw(var tickets) ->
+                Wire.writeList(out.writeByte(Withdraw.TYPE), tickets, ByteBuf::writeLong);
             case TellRefused(var changes) ->
                 Wire.writeList(out.writeByte(TellRefused.TYPE), changes, FirstSending::write);
             case Resubmit(long ticket, Command change) ->
@@ -514,6 +529,7 @@ public sealed interface Command {
       case Roll.TYPE -> new Roll(in.readLong(), in.readInt(), Rollout.read(in));
       case ReportUsage.TYPE -> new ReportUsage();
       case Budget.TYPE -> new Allow(Budget.read(in));
+      case Withdraw.TYPE -> new Withdraw(Wire.readList(in, ByteBuf::readLong));
       case TellRefused.TYPE -> new TellRefused(Wire.readList(in, FirstSending::read));
       case Resubmit.TYPE -> new Resubmit(in.readLong(), decode(ByteBufUtil.getBytes(in)));
       case OnBehalf.TYPE, OnBehalf.APART_TYPE ->

@@ -229,8 +229,14 @@ public final class Admission {
     change.whenComplete(
         (_, _) -> {
           deferred.decrementAndGet();
-          messages.add(() -> tickets.ended(ticket, waiter));
+          messages.add(
+              () -> {
+                tickets.ended(ticket, waiter);
+                turns.ended(ticket);
+              });
+          serveSoon();
         });
+    var _ = change.ask.over().thenRun(() -> waitingRoom.expire(waiter));
     if (waitingRoom.awaitBudget(waiter)) {
       // It keeps its room, so that the flood behind it is refused before the log.
       unsaved.incrementAndGet();
@@ -266,6 +272,12 @@ public final class Admission {
   /** Takes another controller's refusals from the log. For any thread. */
   void heard(Command.TellRefused refusals) {
     messages.add(() -> firstSendings.heard(refusals.changes(), now));
+  }
+
+  /** Takes the tickets that any controller has given up. For any thread. */
+  void heard(Command.Withdraw withdrawn) {
+    messages.add(() -> withdrawn.tickets().forEach(ticket -> turns.withdrawn(ticket, now)));
+    serveSoon();
   }
 
   private void serveSoon() {
@@ -393,6 +405,7 @@ public final class Admission {
     crowded = left <= 0;
     room.set(left);
     waitingRoom.update(lines, crowded, flooded, now);
+    turns.tellEnded(log);
     planDeferred();
     firstSendings.tell(log, now);
     payers.forgetIdle(written, now);

@@ -47,6 +47,8 @@ public final class ApplyTimer implements Consumer<@Nullable Cost> {
         admission.heardVerdicts(budget);
       } else if (current && command[0] == Command.TellRefused.TYPE) {
         admission.heard((Command.TellRefused) Command.decode(command));
+      } else if (current && command[0] == Command.Withdraw.TYPE) {
+        admission.heard((Command.Withdraw) Command.decode(command));
       }
     }
     if (current) {

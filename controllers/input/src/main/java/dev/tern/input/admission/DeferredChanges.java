@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.config.command.Budget;
 import dev.tern.config.command.Budget.Verdict;
+import dev.tern.config.command.Command;
 import dev.tern.config.command.Footprint;
 import dev.tern.config.field.Limits;
 import dev.tern.input.http.Deadlines;
@@ -16,7 +17,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,10 @@ final class DeferredChanges {
   private final SequencedMap<Long, Deferred> waiting = new LinkedHashMap<>();
 
   /** These have their turn, and are on their way to the log again. */
-  private final Map<Long, Deferred> called = new LinkedHashMap<>();
+  private final SequencedMap<Long, Deferred> called = new LinkedHashMap<>();
+
+  /** This controller's tickets that are of no more use, until it has told the others. */
+  private final List<Long> unused = new ArrayList<>();
 
   private @Nullable Budget last;
   private boolean sending;
@@ -95,6 +98,36 @@ final class DeferredChanges {
 
   void deferred(TenantQueue payer, Footprint needs, long now) {
     waiting.put(needs.number(), new Deferred(payer, needs, needs.rules(), now));
+  }
+
+  /** A change of this controller has its answer, or its client has left. */
+  void ended(long ticket) {
+    if (waiting.containsKey(ticket) || called.containsKey(ticket)) {
+      unused.add(ticket);
+    }
+  }
+
+  void tellEnded(Consumer<Command> log) {
+    if (!unused.isEmpty()) {
+      log.accept(new Command.Withdraw(List.copyOf(unused)));
+      unused.clear();
+    }
+  }
+
+  /** One that still waits here may have had its turn at the author. */
+  void withdrawn(long ticket, long now) {
+    Deferred waited = waiting.remove(ticket);
+    Deferred hadTurn = called.remove(ticket);
+    if (hadTurn != null) {
+      chargeUnusedTurn(hadTurn.payer, now - hadTurn.sinceNanos);
+    } else if (waited != null) {
+      chargeUnusedTurn(waited.payer, 0);
+    }
+  }
+
+  /** It has kept others waiting. Unless that counts, its payer would always come first again. */
+  private static void chargeUnusedTurn(TenantQueue payer, long nanos) {
+    payer.usedInTurns += (double) (Deadlines.TICK + nanos) / Deadlines.UNIT / payer.share;
   }
 
   /** Whether no controller has told of the layers below, though any could have stepped in. */
@@ -141,7 +174,10 @@ final class DeferredChanges {
         && now - waiting.firstEntry().getValue().sinceNanos > Deadlines.WAIT) {
       waiting.pollFirstEntry();
     }
-    called.values().removeIf(change -> now - change.sinceNanos > TURN + tripNanos);
+    while (!called.isEmpty()
+        && now - called.firstEntry().getValue().sinceNanos > TURN + tripNanos) {
+      chargeUnusedTurn(called.pollFirstEntry().getValue().payer, TURN);
+    }
     boolean news =
         last == null
             || !waiting.isEmpty()

@@ -9,6 +9,7 @@ import dev.tern.input.admission.ModelCluster.Job;
 import dev.tern.input.admission.ModelCluster.Sent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,35 @@ class LargeChangesTest extends AdmissionStory {
     assertThat(heavy).allMatch(sent -> sent.stream().noneMatch(Sent::refused));
     assertThat(worst(near)).isLessThan(SECOND);
     assertThat(worst(far)).isLessThan(SECOND / 10);
+  }
+
+  @Test
+  void clientsThatHangUpAndRetryGetThroughAndHoldNobodyUp() {
+    List<Sent> patient = cluster.keepSending(0, Job.large("patient", 1000, 2));
+    cluster.run(1000);
+    var hurried =
+        IntStream.range(0, 40)
+            .mapToObj(i -> cluster.hurry(i, Job.large("t" + i, 1000, i % 2), 300))
+            .toList();
+    cluster.run(6000);
+
+    assertThat(hurried).allMatch(CompletableFuture::isDone);
+    assertThat(patient).noneMatch(Sent::refused);
+  }
+
+  /** They leave just as their turns come. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void turnsThatGoUnusedCountAgainstTheirTenant(int patienceMs) {
+    List<Sent> patient = cluster.keepSending(0, Job.large("patient", 1000, 2));
+    cluster.run(1000);
+    for (int i = 0; i < 15_000; i++) {
+      Sent sent = cluster.send(i % 3, Job.large("hasty", 1000, 0));
+      cluster.later(patienceMs, () -> sent.over.complete(true));
+      cluster.run(1);
+    }
+
+    assertThat(patient).noneMatch(Sent::refused);
   }
 
   @Test

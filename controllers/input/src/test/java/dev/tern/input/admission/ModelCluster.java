@@ -175,6 +175,9 @@ public final class ModelCluster {
       spending.follow(budget);
       return new Done(0, () -> everywhere(node -> tell(node, budget)));
     }
+    if (command instanceof Command.Withdraw withdrawn) {
+      return new Done(0, () -> everywhere(node -> node.heard(withdrawn)));
+    }
     return new Done(0, () -> everywhere(node -> node.heard((Command.TellRefused) command)));
   }
 
@@ -293,6 +296,18 @@ public final class ModelCluster {
           at(ms + Math.min(1000.0, 100.0 * tries), () -> rested.complete(true));
           return rested.thenCompose(_ -> insist(nextNode.applyAsInt(node), job, key, tries + 1));
         });
+  }
+
+  void later(int millis, Runnable action) {
+    at((double) ms + millis, action);
+  }
+
+  /** Hangs up after so long, and tries the next controller, until the job has been saved. */
+  CompletableFuture<Boolean> hurry(int node, Job job, int patienceMs) {
+    Sent sent = send(node % nodes.size(), job);
+    var left = new CompletableFuture<Boolean>();
+    later(patienceMs, () -> left.complete(sent.over.complete(true)));
+    return left.thenCompose(_ -> sent.admitted ? left : hurry(node + 1, job, patienceMs));
   }
 
   private Sent send(int node, Job job, boolean revokes, @Nullable String key) {
