@@ -67,6 +67,7 @@ class ClientCommandsTest {
   @Test
   void whatGetPrintsApplyTakesBack() throws IOException {
     String saved = cluster.cli("get", "all", "-t", "shop", "-o", "yaml").ok().out();
+    assertThat(cluster.cli("delete", "tenant", "shop").err()).contains("; --cascade deletes all");
     cluster.cli("delete", "tenant", "shop", "--cascade", "--wait", PATIENCE).ok();
     assertThat(cluster.cli("apply", "-f", file(saved)).err())
         .contains("deleted since", "--overwrite");

@@ -30,7 +30,8 @@ import tools.jackson.databind.node.ObjectNode;
     description = {
       "Let this cluster replace another cluster's rules on some switches.",
       "After a restore or a new founding, switches keep their old rules until they are adopted. What this cluster does not know of is then removed from them.",
-      "It needs --force if their rules name a tunnel address that no switch here has."
+      "It needs --force only if their rules name a tunnel address that no switch here has. That switch is then forgotten.",
+      "A guest whose port is missing here is cut off, with or without --force."
     },
     footerHeading = "%nExamples:%n",
     footer = {"  tern adopt hv-3 --wait", "  tern adopt --all"})

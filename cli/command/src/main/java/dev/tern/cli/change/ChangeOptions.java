@@ -67,7 +67,10 @@ public final class ChangeOptions {
       description = "Check the change and show its effect, but save nothing.")
   boolean dryRun;
 
-  @Option(names = "--force", description = "Go ahead even if that cuts off running guests.")
+  @Option(
+      names = "--force",
+      description =
+          "Go ahead even if that cuts off running guests, or if adopt finds an unregistered switch.")
   boolean force;
 
   @Spec(Spec.Target.MIXEE)

@@ -33,6 +33,8 @@ import tools.jackson.databind.node.ObjectNode;
       "  tern delete -f examples/three-tier.yaml"
     })
 public final class DeleteCommand implements Callable<Integer> {
+  private static final String CASCADE = "\"cascade\": true";
+
   @Parameters(
       index = "0",
       arity = "0..1",
@@ -82,6 +84,14 @@ public final class DeleteCommand implements Callable<Integer> {
               .map(target -> ResourceFinder.op("delete", target).put("cascade", cascade))
               .toList();
       return change.report(output, ops, change.submit(client, ops));
+    } catch (RefusedException refused) {
+      // The API's advice is in its own spelling.
+      if (refused.problem() instanceof ObjectNode problem
+          && problem.path("detail").asString("").contains(CASCADE)) {
+        throw new RefusedException(
+            problem.put("detail", problem.path("detail").asString().replace(CASCADE, "--cascade")));
+      }
+      throw refused;
     }
   }
 

@@ -29,7 +29,8 @@ public final class ForgetCommand implements Runnable {
     try (TernClient api = client.connect()) {
       output.print(
           api.call("POST", "/v1/switches/" + TernClient.escape(name) + "/forget", null),
-          out -> out.println("Forgot the deleted switch " + name + "."));
+          out ->
+              out.println("Tern no longer waits for the rules that " + name + " has left behind."));
     }
   }
 }
