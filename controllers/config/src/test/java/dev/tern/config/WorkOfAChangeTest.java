@@ -72,6 +72,25 @@ class WorkOfAChangeTest {
   }
 
   @Test
+  void providerPortsBesideManySwitchesThatOweTheirReleases() {
+    int switches = 3_000;
+    driver.accept(
+        ops(
+            switches,
+            i ->
+                "put switch s%d {datapath_id: '%016x', tunnel_ip: '172.17.%d.%d', address: 'tcp:h:1%1$04d'}"
+                    .formatted(i, 0x1000 + i, i / 200, 1 + i % 200)));
+    driver.accept(
+        "put external_network lab {cidr: '10.128.0.0/16', cidr6: '2001:db8::/64', switches: ['hv-1']}",
+        "put network acme/lan {external_network: 'lab'}",
+        "put subnet acme/lan {network: 'lan', cidr: '10.128.0.0/16', cidr6: '2001:db8::/64'}");
+    driver.accept(ops(switches, "put port acme/p%d {subnet: 'lan', switch: 's%1$d'}"::formatted));
+    driver.accept(ops(switches, "delete port acme/p%d"::formatted));
+
+    Driver.accepted(quickly(ops(8_000, "put port acme/n%d {subnet: 'lan'}"::formatted)));
+  }
+
+  @Test
   void editsOfAFullGroup() {
     driver.accept(
         "put security_group acme/big {rules: [" + list(1_000, WorkOfAChangeTest::alikeRule) + "]}");

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tern.config.change.OutsideAddressAllocator.Skipping;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
-import dev.tern.config.numbers.Holding;
+import dev.tern.config.numbers.HeldValue;
 import dev.tern.config.numbers.SegmentOwners;
 import dev.tern.config.numbers.SegmentUse;
 import dev.tern.config.schema.OutsideAddressFields;
@@ -60,7 +60,7 @@ final class SegmentGuard {
   private final SegmentOwners owners;
 
   /** Null until an address is allocated. */
-  private @Nullable NavigableSet<Holding<SegmentUse>> drafted;
+  private @Nullable NavigableSet<HeldValue<SegmentUse>> drafted;
 
   /**
    * Null below its level, and in a cluster with no segment. The store must be as it was before it.
@@ -124,7 +124,7 @@ final class SegmentGuard {
       drafted = new TreeSet<>();
       for (Had old : had) {
         for (int i = 0; old.datapaths.length > 0 && i < old.on.values().size(); i++) {
-          drafted.add(new Holding<>(old.on.values().get(i).use(), 0));
+          drafted.add(new HeldValue<>(old.on.values().get(i).use(), 0));
         }
       }
       for (Draft port : drafts.of(Kind.PORT)) {
@@ -133,7 +133,7 @@ final class SegmentGuard {
             pairs.isEmpty() ? Resource.NO_KEY : SpokenFor.externalNetworkOf(store, drafts, port);
         if (store.find(Kind.EXTERNAL_NETWORK, key) instanceof ExternalNetwork its) {
           for (Cidr range : pairs) {
-            drafted.add(new Holding<>(SegmentUse.of(its.segment(), range, Integer.MAX_VALUE), 0));
+            drafted.add(new HeldValue<>(SegmentUse.of(its.segment(), range, Integer.MAX_VALUE), 0));
           }
         }
       }
@@ -142,7 +142,7 @@ final class SegmentGuard {
   }
 
   private static long rest(
-      NavigableSet<Holding<SegmentUse>> uses, ExternalNetwork network, int ip, int tenant) {
+      NavigableSet<HeldValue<SegmentUse>> uses, ExternalNetwork network, int ip, int tenant) {
     return SegmentRanges.rest(SegmentRanges.taking(uses, network, ip, tenant), ip);
   }
 
@@ -193,7 +193,7 @@ final class SegmentGuard {
 
   /** Which segments a switch has left was not noted at lower levels. */
   private void checkDeclared(ExternalNetwork network, @Nullable Resource before) {
-    Holding<SegmentUse> stranger = owners.strangerAnywhere();
+    HeldValue<SegmentUse> stranger = owners.strangerAnywhere();
     if (stranger != null
         && !(before instanceof ExternalNetwork old
             && old.segment() == network.segment()
@@ -246,7 +246,7 @@ final class SegmentGuard {
     }
     ExternalNetwork network = networkOf(now);
     Set<Integer> named = Set.copyOf(Objects.requireNonNullElse(network.tenants(), List.of()));
-    Holding<SegmentUse> stranger =
+    HeldValue<SegmentUse> stranger =
         owners.stranger(
             now.segment(),
             keyIfOpen(network),
@@ -291,7 +291,7 @@ final class SegmentGuard {
     if (widest == SegmentRanges.TAKES_NONE) {
       return;
     }
-    Holding<SegmentUse> pair = use.rivalAmong(owners.listed(), widest);
+    HeldValue<SegmentUse> pair = use.rivalAmong(owners.listed(), widest);
     Resource owner =
         pair != null
             ? store.get(Kind.PORT, (int) pair.by())
@@ -305,13 +305,13 @@ final class SegmentGuard {
       throw new Refusal(Code.CONFLICT, what + use.spelled() + " is taken by " + holder)
           .in(value.field());
     }
-    Holding<SegmentUse> release = use.rivalAmong(owners.released(), widest);
+    HeldValue<SegmentUse> release = use.rivalAmong(owners.released(), widest);
     if (release != null) {
       throw mustWait(release, use.spelled(), "retry, or choose another address").in(value.field());
     }
   }
 
-  private Refusal mustWait(Holding<SegmentUse> release, String what, String advice) {
+  private Refusal mustWait(HeldValue<SegmentUse> release, String what, String advice) {
     return !state.numbers.segments.released().contains(release)
         ? AddressGuard.passesInOneChange(what)
         : addresses.unsettled(

@@ -2,7 +2,7 @@ package dev.tern.config.change;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tern.config.numbers.Holding;
+import dev.tern.config.numbers.HeldValue;
 import dev.tern.config.numbers.SegmentUse;
 import dev.tern.config.schema.OutsideAddressFields;
 import dev.tern.config.schema.PortSchema;
@@ -44,8 +44,8 @@ final class SegmentRanges {
   }
 
   /** One of the uses by which a tenant other than this takes the address. */
-  static @Nullable Holding<SegmentUse> taking(
-      NavigableSet<Holding<SegmentUse>> uses, ExternalNetwork network, int ip, int tenant) {
+  static @Nullable HeldValue<SegmentUse> taking(
+      NavigableSet<HeldValue<SegmentUse>> uses, ExternalNetwork network, int ip, int tenant) {
     Cidr address = Cidr.of(IpAddress.v4(ip));
     int widest = uses.isEmpty() ? TAKES_NONE : widest(network, address);
     return widest == TAKES_NONE
@@ -54,7 +54,7 @@ final class SegmentRanges {
   }
 
   /** How many addresses from this one on lie in the use that is {@link #taking} it. */
-  static long rest(@Nullable Holding<SegmentUse> taking, int ip) {
+  static long rest(@Nullable HeldValue<SegmentUse> taking, int ip) {
     Cidr range = taking == null ? null : taking.value().range();
     return range == null ? 0 : range.size() - Integer.toUnsignedLong(ip - range.base());
   }

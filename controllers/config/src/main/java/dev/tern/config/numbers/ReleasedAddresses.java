@@ -207,7 +207,7 @@ public final class ReleasedAddresses implements Section {
   }
 
   private boolean has(long place) {
-    Holding<Long> next = released.all().ceiling(Holding.before(place));
+    HeldValue<Long> next = released.all().ceiling(HeldValue.before(place));
     return next != null && next.value() == place;
   }
 
@@ -233,9 +233,9 @@ public final class ReleasedAddresses implements Section {
   public @Nullable Long holder(int ip, int taker) {
     var all = released.all();
     Long lowest = null;
-    for (Holding<Long> each = all.ceiling(Holding.before(place(ip, 0)));
+    for (HeldValue<Long> each = all.ceiling(HeldValue.before(place(ip, 0)));
         each != null && each.value() >> Integer.SIZE == ip;
-        each = all.higher(Holding.after(each.value()))) {
+        each = all.higher(HeldValue.after(each.value()))) {
       if (each.value() != place(ip, taker) && (lowest == null || each.by() < lowest)) {
         lowest = each.by();
       }

@@ -29,16 +29,16 @@ public final class SegmentOwners implements Section {
   private static final long UNKNOWN = 0;
 
   /** Each is held by a port's key. */
-  private TreePSet<Holding<SegmentUse>> listed = TreePSet.empty();
+  private TreePSet<HeldValue<SegmentUse>> listed = TreePSet.empty();
 
   private UnconfirmedReleases<SegmentUse> released = new UnconfirmedReleases<>();
 
-  public NavigableSet<Holding<SegmentUse>> listed() {
+  public NavigableSet<HeldValue<SegmentUse>> listed() {
     return listed;
   }
 
   /** Each is held by a datapath. */
-  public NavigableSet<Holding<SegmentUse>> released() {
+  public NavigableSet<HeldValue<SegmentUse>> released() {
     return released.all();
   }
 
@@ -48,7 +48,7 @@ public final class SegmentOwners implements Section {
       PhysicalSegment on = port.segment();
       for (AddressPair pair : port.pairs()) {
         var holding =
-            new Holding<>(SegmentUse.of(on.id(), pair.range(), port.tenant()), port.key());
+            new HeldValue<>(SegmentUse.of(on.id(), pair.range(), port.tenant()), port.key());
         listed = present ? listed.plus(holding) : listed.minus(holding);
       }
     }
@@ -65,10 +65,10 @@ public final class SegmentOwners implements Section {
    *     count
    * @param welcome nor do those of these tenants
    */
-  public @Nullable Holding<SegmentUse> stranger(
+  public @Nullable HeldValue<SegmentUse> stranger(
       long segment, int openNetwork, IntPredicate welcome) {
     var all = released();
-    var each = all.ceiling(Holding.before(SegmentUse.presence(segment, 0, 0)));
+    var each = all.ceiling(HeldValue.before(SegmentUse.presence(segment, 0, 0)));
     while (each != null && each.value().segment() == segment && each.value().isPresence()) {
       SegmentUse use = each.value();
       if (openNetwork != Resource.NO_KEY && use.low() == openNetwork) {
@@ -76,7 +76,7 @@ public final class SegmentOwners implements Section {
       } else if (!welcome.test(use.tenant())) {
         return each;
       }
-      each = all.higher(Holding.after(use));
+      each = all.higher(HeldValue.after(use));
     }
     return null;
   }
@@ -86,7 +86,7 @@ public final class SegmentOwners implements Section {
   }
 
   /** A datapath that may serve any segment, since it has lagged from a lower level on. */
-  public @Nullable Holding<SegmentUse> strangerAnywhere() {
+  public @Nullable HeldValue<SegmentUse> strangerAnywhere() {
     return stranger(UNKNOWN, Resource.NO_KEY, _ -> false);
   }
 
@@ -137,14 +137,14 @@ public final class SegmentOwners implements Section {
         });
   }
 
-  private static void write(ByteBuf out, Holding<SegmentUse> holding, long group) {
+  private static void write(ByteBuf out, HeldValue<SegmentUse> holding, long group) {
     holding.value().writeTo(out).writeLong(holding.by()).writeLong(group);
   }
 
   @Override
   public void read(ByteBuf in) {
     while (in.isReadable()) {
-      var holding = new Holding<>(SegmentUse.read(in), in.readLong());
+      var holding = new HeldValue<>(SegmentUse.read(in), in.readLong());
       long group = in.readLong();
       if (group == 0) {
         listed = listed.plus(holding);

@@ -59,10 +59,10 @@ public record SegmentUse(long segment, int sort, int prefix, long high, long low
    *
    * @param widest ranges with a shorter prefix do not count
    */
-  public @Nullable Holding<SegmentUse> rivalAmong(
-      NavigableSet<Holding<SegmentUse>> all, int widest) {
+  public @Nullable HeldValue<SegmentUse> rivalAmong(
+      NavigableSet<HeldValue<SegmentUse>> all, int widest) {
     Cidr range = range();
-    var next = all.ceiling(Holding.before(new SegmentUse(segment, sort, widest, 0, 0, 0)));
+    var next = all.ceiling(HeldValue.before(new SegmentUse(segment, sort, widest, 0, 0, 0)));
     while (next != null && next.value().segment == segment && next.value().sort == sort) {
       int length = next.value().prefix;
       IpAddress start = range == null ? null : range.first().truncated(Math.min(length, prefix));
@@ -70,14 +70,14 @@ public record SegmentUse(long segment, int sort, int prefix, long high, long low
           start == null
               ? mac(segment, low, 0)
               : new SegmentUse(segment, sort, length, start.high(), start.low(), 0);
-      for (var each = all.ceiling(Holding.before(from));
+      for (var each = all.ceiling(HeldValue.before(from));
           each != null && each.value().prefix == length && meets(each.value());
-          each = all.higher(Holding.after(each.value()))) {
+          each = all.higher(HeldValue.after(each.value()))) {
         if (each.value().tenant != tenant) {
           return each;
         }
       }
-      next = all.ceiling(Holding.before(new SegmentUse(segment, sort, length + 1, 0, 0, 0)));
+      next = all.ceiling(HeldValue.before(new SegmentUse(segment, sort, length + 1, 0, 0, 0)));
     }
     return null;
   }
@@ -91,12 +91,12 @@ public record SegmentUse(long segment, int sort, int prefix, long high, long low
   }
 
   /** The IPv4 ranges of one segment. */
-  static NavigableSet<Holding<SegmentUse>> ipv4Among(
-      NavigableSet<Holding<SegmentUse>> all, long segment) {
+  static NavigableSet<HeldValue<SegmentUse>> ipv4Among(
+      NavigableSet<HeldValue<SegmentUse>> all, long segment) {
     return all.subSet(
-        Holding.before(new SegmentUse(segment, IPV4, 0, 0, 0, 0)),
+        HeldValue.before(new SegmentUse(segment, IPV4, 0, 0, 0, 0)),
         true,
-        Holding.before(new SegmentUse(segment, IPV6, 0, 0, 0, 0)),
+        HeldValue.before(new SegmentUse(segment, IPV6, 0, 0, 0, 0)),
         false);
   }
 

@@ -18,7 +18,7 @@ final class UnconfirmedReleases<V extends Comparable<V>> {
   private record Backlog<V>(long since, ConsPStack<V> values) {}
 
   /** The group that took the value from the datapath. */
-  private final TreePMap<Holding<V>, Long> groups;
+  private final TreePMap<HeldValue<V>, Long> groups;
 
   private final TreePMap<Long, Backlog<V>> byDatapath;
 
@@ -27,7 +27,7 @@ final class UnconfirmedReleases<V extends Comparable<V>> {
   }
 
   private UnconfirmedReleases(
-      TreePMap<Holding<V>, Long> groups, TreePMap<Long, Backlog<V>> byDatapath) {
+      TreePMap<HeldValue<V>, Long> groups, TreePMap<Long, Backlog<V>> byDatapath) {
     this.groups = groups;
     this.byDatapath = byDatapath;
   }
@@ -37,16 +37,16 @@ final class UnconfirmedReleases<V extends Comparable<V>> {
   }
 
   /** Each is held by a datapath. */
-  NavigableSet<Holding<V>> all() {
+  NavigableSet<HeldValue<V>> all() {
     return groups.navigableKeySet();
   }
 
-  SortedMap<Holding<V>, Long> groups() {
+  SortedMap<HeldValue<V>, Long> groups() {
     return groups;
   }
 
   UnconfirmedReleases<V> with(V value, long datapath, long group) {
-    var holding = new Holding<>(value, datapath);
+    var holding = new HeldValue<>(value, datapath);
     if (groups.getOrDefault(holding, -1L) == group) {
       return this;
     }
@@ -79,7 +79,7 @@ final class UnconfirmedReleases<V extends Comparable<V>> {
     ConsPStack<V> values = ConsPStack.empty();
     long since = Long.MAX_VALUE;
     for (V value : old.values) {
-      var holding = new Holding<>(value, datapath);
+      var holding = new HeldValue<>(value, datapath);
       long before = requireNonNull(left.get(holding));
       long group = regroup.applyAsLong(before);
       if (group == 0) {
