@@ -44,6 +44,24 @@ A pair that was only removed, or a VLAN that only a router left, while a switch 
 
 After a restore nothing is held for a VLAN, since an operator always names it, and must do so before the switches are adopted.
 
+## What it costs
+
+This is the apply thread's own time, with 1,333 switches that have confirmed nothing. The two builds ran in turn, twice each, and the table has the last two of three rounds of each run. The machine was crowded.
+
+| | 0.8.0 | Level 10 |
+| --- | --- | --- |
+| Delete 6,665 provider ports | 86 to 126 ms | 102 to 151 ms |
+| Then make 20,000 | 9.0 to 12.8 s | 0.5 to 0.6 s |
+| Settle those releases | 7 to 9 ms | 17 to 37 ms |
+| Fail over 9,000 floating IPs | 171 to 272 ms | 259 to 377 ms |
+| One port of an overlay network | 13.5 to 16.9 µs | 14.3 to 16.4 µs |
+
+A failover pays about 10 µs more for each address. It is now noted twice: by itself alone, for a network that is declared again under another label, and on its segment, where pairs are checked.
+
+## Tests
+
+`SegmentOwnersTest` has the cases. `SegmentModelTest` draws changes beside a lagging switch, and keeps its own record of what each switch may still serve.
+
 ## Wrong guesses
 
 The first build took no carried address for an operator's word. A router whose external network is declared again keeps its address on the same segment, and `HeldRangesTest` showed that this must pass after a restore.
