@@ -67,6 +67,7 @@ void main(String[] args) throws Exception {
     long seeking = -cpu.getCurrentThreadCpuTime();
     trail.search(freely).read(machine.position(), first.position().group(), new Past.Reader() {
       public boolean wants(int owner) { return true; }
+      public boolean needsAllOf(int owner) { return false; }
       public boolean mayNeed(Former former) { return false; }
       public void undo(Former former) {}
     });

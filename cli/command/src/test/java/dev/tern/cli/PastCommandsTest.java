@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,6 +50,26 @@ class PastCommandsTest {
       assertThat(code).as(err.toString()).isEqualTo(exitCode);
       assertThat(moments).singleElement().asString().matches("12|20.*Z");
       assertThat(keys).hasSize(command.startsWith("revert") ? 1 : 0);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void anAuditWarnsOnceOfGapsThatOverlap() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    String gap = "{\"from\":\"1970-01-01T00:00:00Z\",\"until\":\"2027-01-0%dT00:00:00Z\"}";
+    String page = "{\"items\":[],\"gaps\":[" + gap.formatted(2) + "," + gap.formatted(1) + "]}";
+    server.createContext("/", exchange -> StandIn.answer(exchange, 200, page));
+    server.start();
+    try {
+      var err = new StringWriter();
+      Tern.commandLine()
+          .setOut(new PrintWriter(new StringWriter()))
+          .setErr(new PrintWriter(err))
+          .execute("audit", "--token=t", "--api=http://127.0.0.1:" + server.getAddress().getPort());
+
+      assertThat(err.toString().lines()).singleElement().asString().contains("before 2027-01-02");
     } finally {
       server.stop(0);
     }

@@ -47,18 +47,19 @@ final class RevertHistories {
       int roll = random.nextInt(100);
       if (roll < 35 || step < 5) {
         submit(Caller.OPERATOR, dense.next());
+      } else if (roll < 38) {
+        comeAndGo(tenant);
       } else if (roll < 75) {
         befallGuest(tenant);
       } else {
-        revert(tenant);
+        revert(tenant, states.get(Math.max(0, states.size() - 1 - random.nextInt(pick(8, 40)))));
       }
       driver.settle();
       states.add(driver.catalog());
       if (leftAt == null && random.nextInt(60) == 0) {
         leftAt = driver.catalog();
       } else if (leftAt != null && random.nextInt(8) == 0) {
-        oftenAway.leap(leftAt, driver.catalog());
-        leftAt = null;
+        comeBack();
       }
     }
   }
@@ -132,8 +133,30 @@ final class RevertHistories {
     }
   }
 
-  private void revert(String tenant) {
-    Catalog then = states.get(Math.max(0, states.size() - 1 - random.nextInt(pick(8, 40))));
+  /** What was deleted is put back while the member is away, and may be deleted again. */
+  private void comeAndGo(String tenant) {
+    Catalog then = driver.catalog();
+    String port = "port " + tenant + "/port1";
+    String deletion = "delete " + pick(port, "tenant " + tenant + " {cascade: true}");
+    submit(pick(tokenOf(tenant), Caller.OPERATOR), deletion);
+    driver.settle();
+    leftAt = leftAt == null ? driver.catalog() : leftAt;
+    revert(tenant, then);
+    submit(Caller.OPERATOR, "patch " + port + " {locked: true}");
+    if (random.nextBoolean()) {
+      submit(Caller.OPERATOR, deletion);
+    }
+    driver.settle();
+    comeBack();
+    revert(tenant, then);
+  }
+
+  private void comeBack() {
+    oftenAway.leap(leftAt, driver.catalog());
+    leftAt = null;
+  }
+
+  private void revert(String tenant, Catalog then) {
     var old = then.find(ResourceName.ofTenant(tenant));
     var present = driver.catalog().find(ResourceName.ofTenant(tenant));
     if (old == null) {

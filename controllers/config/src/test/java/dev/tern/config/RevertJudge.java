@@ -132,6 +132,10 @@ final class RevertJudge {
     demand(
         stranger
             || problem.code() == Problem.Code.QUOTA
+            || (problem.reason().contains(" passes from one tenant to another")
+                && shown(now, other)
+                    .toString()
+                    .contains('"' + problem.reason().split(" ", 2)[0] + '"'))
             || problem.reason().matches(".* (is taken by (another tenant|.* " + other + "/.*))")
             || (problem.detail().matches(".*(external_network|physical segment).*")
                 && haveOutsidesChanged(request.then)),

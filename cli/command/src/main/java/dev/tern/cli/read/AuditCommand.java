@@ -124,7 +124,8 @@ public final class AuditCommand implements Runnable {
     var merged = new TreeSet<>(ORDER);
     trails.forEach(trail -> merged.addAll(trail.items));
     List<JsonNode> items = merged.stream().limit(limit).toList();
-    List<Gap> gaps = trails.stream().map(Trail::gaps).reduce(AuditCommand::common).orElseThrow();
+    List<Gap> gaps =
+        joined(trails.stream().map(Trail::gaps).reduce(AuditCommand::common).orElseThrow());
     output.print(
         Map.of("items", items, "gaps", gaps, "more", merged.size() > limit),
         out -> print(out, items));
@@ -184,6 +185,17 @@ public final class AuditCommand implements Runnable {
         .filter(gap -> !gap.from.isAfter(gap.until))
         .distinct()
         .toList();
+  }
+
+  /** In order, with those that meet as one. */
+  private static List<Gap> joined(List<Gap> gaps) {
+    List<Gap> joined = new ArrayList<>();
+    for (Gap gap : gaps.stream().sorted(Comparator.comparing(Gap::from)).toList()) {
+      Gap last =
+          joined.isEmpty() || gap.from.isAfter(joined.getLast().until) ? gap : joined.removeLast();
+      joined.add(new Gap(last.from, Collections.max(List.of(last.until, gap.until))));
+    }
+    return joined;
   }
 
   private static void print(PrintWriter out, List<JsonNode> items) {

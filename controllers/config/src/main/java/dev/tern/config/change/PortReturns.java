@@ -63,8 +63,8 @@ final class PortReturns {
    */
   Fields fieldsOf(ResourceName name, Port old, Fields was, Fields has) {
     Port present = (Port) now.find(name);
-    Port last = (Port) way.lastOf(old);
-    String id = (keepsPlacement && last != null ? last : old).ifaceId();
+    Port last = keepsPlacement ? way.lastOf(old) : null;
+    String id = (last == null ? old : last).ifaceId();
     List<Fields> restraints = new ArrayList<>(List.of(has));
     Fields latest = has;
     boolean plugs = true;

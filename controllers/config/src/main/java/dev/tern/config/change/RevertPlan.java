@@ -187,7 +187,7 @@ public final class RevertPlan {
     boolean carriesPorts = UNDER_PORTS.contains(name.kind()) && now.find(name) == null;
     return problem.code() == Code.FORBIDDEN
         || !(NetworkSchema.EXTERNAL_NETWORK.name().equals(problem.field())
-            || hasPassedToAnother(name)
+            || (problem.code() == Code.CONFLICT && hasPassedToAnother(name))
             || (carriesPorts && !isHeldBack));
   }
 

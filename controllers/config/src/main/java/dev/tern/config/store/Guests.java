@@ -7,6 +7,8 @@ import dev.tern.config.schema.PortSchema;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.RateLimits;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,6 +53,7 @@ public final class Guests implements Past.Reader {
   private final IntPredicate isOwn;
   private final boolean everyOwner;
   private final Set<String> ids = new HashSet<>();
+  private final IntSet idHashes = new IntOpenHashSet();
   private final Set<String> names = new HashSet<>();
 
   /** The keys of the tenant's ports with those names, at the group that has been reached. */
@@ -82,6 +85,7 @@ public final class Guests implements Past.Reader {
     }
     past.hold(3 * ENTRY_BYTES);
     ids.add(id);
+    idHashes.add(id.hashCode());
     names.add(name.name());
     if (present != null) {
       living.add(present.key());
@@ -111,6 +115,11 @@ public final class Guests implements Past.Reader {
   /** Whether another tenant may have had the guest since its latest form that is known. */
   public boolean mayHavePassedOn(String id) {
     return byId.getOrDefault(id, 0) >= sure;
+  }
+
+  @Override
+  public boolean seeksId(int hash) {
+    return idHashes.contains(hash);
   }
 
   @Override

@@ -8,13 +8,21 @@ public interface Past {
   interface Reader {
     boolean wants(int owner);
 
-    /** False for a wanted one whose formers it can do without, where they have been dropped. */
+    /**
+     * False for a wanted one of which it needs only the ports that {@link #seeksId} asks for. It
+     * can do without those, where they have been dropped.
+     */
     default boolean needsAllOf(int owner) {
       return true;
     }
 
     /** Some such formers have been dropped, among or after the next. */
     default void lacksSome() {}
+
+    /** Whether it seeks an interface id with this {@link String#hashCode}. */
+    default boolean seeksId(int hash) {
+      return false;
+    }
 
     /** False for one that it would ignore. This is asked early, and in any order. */
     default boolean mayNeed(Former former) {

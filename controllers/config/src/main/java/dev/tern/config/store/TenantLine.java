@@ -51,6 +51,10 @@ final class TenantLine {
     sure = Math.min(sure, events.size());
   }
 
+  boolean hasLeapt() {
+    return sure != Integer.MAX_VALUE;
+  }
+
   /** Goes on with one that began at the group which this has reached. */
   void undo(Seen earlier) {
     earlier.events.stream().limit(earlier.sure).forEach(this::undo);

@@ -112,10 +112,13 @@ public final class WayBack {
     return new Kept(now.position().group(), then, tenant, rewind.undone(), line.seen(), guestsSeen);
   }
 
-  /** How a resource of the earlier state was when it was deleted, or null if it still exists. */
-  public @Nullable Resource lastOf(Resource old) {
+  /** How a port of the earlier state was when it was deleted, or null if it still exists. */
+  public @Nullable Port lastOf(Port old) {
     Former deletion = rewind.lastOf(old);
-    return deletion == null ? null : deletion.resource();
+    if (deletion != null && deletion.writer() == Former.Writer.UNSEEN) {
+      throw Guests.unseen(then.nameOf(old));
+    }
+    return deletion == null ? null : (Port) deletion.resource();
   }
 
   /** How the tenant was last, if none has its name now. Reverts may have put it back meanwhile. */
@@ -155,12 +158,13 @@ public final class WayBack {
           new OneOwner(
               Resource.SYSTEM_TENANT,
               before::undo,
-              () -> {},
+              before::leap,
               () -> met.getAsBoolean() || traced.getAsBoolean()));
       if (met.getAsBoolean()) {
         return true;
       }
-      parting = before.creationOf(before.originOf(tenant));
+      parting =
+          line.hasLeapt() || before.hasLeapt() ? null : before.creationOf(before.originOf(tenant));
     }
     if (parting == null || parting.writer() == Former.Writer.UNSEEN) {
       throw Guests.unseen(name);
@@ -188,7 +192,8 @@ public final class WayBack {
     var guests = new Guests(now, past, kin()::contains, everyOwner);
     for (Resource old : then.all(tenant, Kind.PORT).toList()) {
       guests.seek(then.nameOf(old), ((Port) old).ifaceId());
-      if (lastOf(old) instanceof Port last) {
+      Former deletion = rewind.lastOf(old);
+      if (deletion != null && deletion.resource() instanceof Port last) {
         guests.seek(then.nameOf(old), last.ifaceId());
       }
     }

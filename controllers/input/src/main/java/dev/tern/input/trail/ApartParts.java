@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -244,7 +245,7 @@ final class ApartParts implements AutoCloseable {
           }
           PastBlock block = blocks.get(span);
           if (block != null) {
-            return block.steps(file, sieve);
+            return block.steps(file, IntStream.of(owner), sieve);
           }
         } catch (NoSuchFileException _) {
           // It has just expired.

@@ -1,9 +1,7 @@
 package dev.tern.input.trail;
 
 import dev.tern.config.store.Former;
-import dev.tern.node.ArrayBuf;
 import dev.tern.node.Digests;
-import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,8 +16,7 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * owners: the key of each (4), with its bits turned if its formers are apart | hash
  * body:   for each group: time | count | each {@link Former}: owner | length | bytes; in zlib's format
  * </pre>
+ *
+ * <p>The body of a block with many owners is in {@link PastLanes}.
  *
  * @param start where it lies in its file
  * @param latest the time of {@code to}, which is not always the highest
@@ -46,11 +45,14 @@ record PastBlock(
     long latest,
     boolean leap,
     int ownersBytes,
-    int bodyBytes) {
+    int bodyBytes,
+    boolean inLanes) {
   private static final int FORMAT = 1;
 
   /** A release that knows nothing of parts that are apart must not read past them. */
   private static final int FORMAT_WITH_APART = 2;
+
+  private static final int FORMAT_WITH_LANES = 3;
 
   private static final int HEAD_BYTES = 58;
 
@@ -69,7 +71,7 @@ record PastBlock(
    * sees all of it or none.
    *
    * @param apart the owners whose formers it leaves to {@link ApartParts}
-   * @param mostBytes about
+   * @param mostBytes about. It counts only for a block of few owners
    * @return false if it has stopped since the block would be longer
    */
   static boolean write(FileChannel file, Span span, List<Step> steps, IntSet apart, long mostBytes)
@@ -80,33 +82,17 @@ record PastBlock(
     long start = file.position();
     long bodyStart = start + HEAD_BYTES + ownersBytes;
     OutputStream out = Channels.newOutputStream(file.position(bodyStart));
-    ArrayBuf plain = ArrayBuf.empty(1 << 12);
-    ArrayBuf one = ArrayBuf.empty(1 << 8);
-    try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
-      var zip = new DeflaterOutputStream(out, deflater, 1 << 16);
-      for (Step step : steps) {
-        List<Former> formers =
-            step.formers.stream().filter(former -> !apart.contains(former.owner())).toList();
-        Wire.writeVarLong(plain.writeLong(step.millis), formers.size());
-        for (Former former : formers) {
-          former.write(one.clear());
-          Wire.writeVarLong(plain, former.owner());
-          Wire.writeVarLong(plain, one.writerIndex());
-          plain.writeBytes(one.array(), 0, one.writerIndex());
-          if (plain.writerIndex() > 1 << 16) {
-            zip.write(plain.array(), 0, plain.writerIndex());
-            plain.clear();
-            if (deflater.getBytesWritten() > mostBytes) {
-              return false;
-            }
-          }
-        }
-      }
-      zip.write(plain.array(), 0, plain.writerIndex());
-      zip.finish();
+    IntPredicate within = owner -> !apart.contains(owner);
+    boolean inLanes = owners.size() >= PastLanes.LEAST_OWNERS;
+    if (inLanes) {
+      PastLanes.write(file, steps, within);
+    } else if (!PastBody.write(out, steps, within, true, mostBytes)) {
+      return false;
     }
     long end = file.position();
-    ByteBuf head = Unpooled.buffer().writeByte(apart.isEmpty() ? FORMAT : FORMAT_WITH_APART);
+    ByteBuf head =
+        Unpooled.buffer()
+            .writeByte(inLanes ? FORMAT_WITH_LANES : apart.isEmpty() ? FORMAT : FORMAT_WITH_APART);
     head.writeLong(span.cluster).writeLong(span.from).writeLong(span.to);
     head.writeLong(span.earliest).writeLong(span.latest).writeBoolean(span.leap);
     seal(head.writeInt(ownersBytes).writeInt(Math.toIntExact(end - bodyStart)), 0);
@@ -118,7 +104,7 @@ record PastBlock(
     return true;
   }
 
-  private static ByteBuf seal(ByteBuf out, int from) {
+  static ByteBuf seal(ByteBuf out, int from) {
     return out.writeLong(Digests.HASH.hashBytesToLong(out.array(), from, out.writerIndex() - from));
   }
 
@@ -136,7 +122,7 @@ record PastBlock(
     ByteBuf in = Unpooled.wrappedBuffer(head);
     return head.length < HEAD_BYTES
             || !AuditBlock.isWhole(head)
-            || !List.of(FORMAT, FORMAT_WITH_APART).contains((int) in.readByte())
+            || !List.of(FORMAT, FORMAT_WITH_APART, FORMAT_WITH_LANES).contains((int) in.readByte())
         ? null
         : new PastBlock(
             start,
@@ -147,7 +133,8 @@ record PastBlock(
             in.readLong(),
             in.readBoolean(),
             in.readInt(),
-            in.readInt());
+            in.readInt(),
+            head[0] == FORMAT_WITH_LANES);
   }
 
   private long end() {
@@ -173,13 +160,28 @@ record PastBlock(
     return found;
   }
 
-  /** Its steps in order, with only the chosen formers. It throws if the body is damaged. */
-  List<Step> steps(FileChannel file, PastBody.Sieve sieve) throws IOException {
-    return PastBody.steps(
-        Channels.newInputStream(file.position(start + HEAD_BYTES + ownersBytes)), sieve);
+  /** False only if no port in it has an interface id with such a hash. Parts apart do not count. */
+  boolean mayHaveId(FileChannel file, IntPredicate hashes) throws IOException {
+    return !inLanes || new PastLanes(file, bodyStart()).hasId(hashes);
   }
 
-  private static byte[] read(FileChannel file, long start, int length) throws IOException {
+  /**
+   * Its steps in order, with only the chosen formers. It throws if the body is damaged.
+   *
+   * @param owners those whose formers it must offer. Within a step, the first's may be moved before
+   *     the others'. The steps are sure to have their times only if the first is the system tenant
+   */
+  List<Step> steps(FileChannel file, IntStream owners, PastBody.Sieve sieve) throws IOException {
+    return inLanes
+        ? new PastLanes(file, bodyStart()).steps(owners, sieve)
+        : PastBody.steps(Channels.newInputStream(file.position(bodyStart())), sieve);
+  }
+
+  private long bodyStart() {
+    return start + HEAD_BYTES + ownersBytes;
+  }
+
+  static byte[] read(FileChannel file, long start, int length) throws IOException {
     return Channels.newInputStream(file.position(start)).readNBytes(length);
   }
 }

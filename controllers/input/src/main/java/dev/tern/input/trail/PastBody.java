@@ -2,18 +2,26 @@ package dev.tern.input.trail;
 
 import dev.tern.config.store.Former;
 import dev.tern.input.trail.PastBlock.Step;
+import dev.tern.node.ArrayBuf;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 
-/** Reads the body of a {@link PastBlock} as a stream, since one may be larger than the heap. */
+/**
+ * Writes and reads the body of a {@link PastBlock} as a stream, since one may be larger than the
+ * heap.
+ */
 final class PastBody {
   private static final int CHUNK_BYTES = 1 << 15;
 
@@ -36,6 +44,48 @@ final class PastBody {
 
   private PastBody(InputStream plain) {
     this.plain = plain;
+  }
+
+  /**
+   * Writes some owners' formers, and leaves the stream open.
+   *
+   * @param timed whether to write the steps' times, or else zeros
+   * @return false if it has stopped after about {@code mostBytes}
+   */
+  static boolean write(
+      OutputStream out, List<Step> steps, IntPredicate owners, boolean timed, long mostBytes)
+      throws IOException {
+    ArrayBuf plain = ArrayBuf.empty(1 << 12);
+    ArrayBuf one = ArrayBuf.empty(1 << 8);
+    List<Former> chosen = new ArrayList<>();
+    try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
+      var zip = new DeflaterOutputStream(out, deflater, 1 << 16);
+      for (Step step : steps) {
+        chosen.clear();
+        for (Former former : step.formers()) {
+          if (owners.test(former.owner())) {
+            chosen.add(former);
+          }
+        }
+        Wire.writeVarLong(plain.writeLong(timed ? step.millis() : 0), chosen.size());
+        for (Former former : chosen) {
+          former.write(one.clear());
+          Wire.writeVarLong(plain, former.owner());
+          Wire.writeVarLong(plain, one.writerIndex());
+          plain.writeBytes(one.array(), 0, one.writerIndex());
+          if (plain.writerIndex() > 1 << 16) {
+            zip.write(plain.array(), 0, plain.writerIndex());
+            plain.clear();
+            if (deflater.getBytesWritten() > mostBytes) {
+              return false;
+            }
+          }
+        }
+      }
+      zip.write(plain.array(), 0, plain.writerIndex());
+      zip.finish();
+    }
+    return true;
   }
 
   /** Its steps in order. It throws if the body is damaged, and leaves the stream open. */

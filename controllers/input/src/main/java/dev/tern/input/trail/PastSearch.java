@@ -6,6 +6,7 @@ import dev.tern.config.state.GroupTimes;
 import dev.tern.config.store.Former;
 import dev.tern.config.store.Past;
 import dev.tern.input.trail.PastBlock.Step;
+import dev.tern.model.Resource;
 import dev.tern.stream.Position;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Goes back through a {@link PastTrail}'s files from a state that they reach. It never passes over
@@ -87,7 +89,8 @@ public final class PastSearch implements Past {
 
   private long lastWith(LongPredicate time, PastBlock block, long through, FileChannel file)
       throws IOException {
-    List<Step> steps = block.steps(file, new Sieve(_ -> false, _ -> false));
+    List<Step> steps =
+        block.steps(file, IntStream.of(Resource.SYSTEM_TENANT), new Sieve(_ -> false, _ -> false));
     for (long group = through; group > block.from(); group--) {
       if (time.test(steps.get((int) (group - block.from() - 1)).millis())) {
         return group;
@@ -146,9 +149,17 @@ public final class PastSearch implements Past {
         reader::hasEnough,
         (block, through, file) -> {
           IntList owners = block.owners(file, reader::wants);
+          IntPredicate forItsIds = owner -> owner >= 0 && !reader.needsAllOf(owner);
+          if (owners.intStream().anyMatch(forItsIds) && !block.mayHaveId(file, reader::seeksId)) {
+            owners.removeIf(forItsIds);
+          }
           if (!owners.isEmpty()) {
+            IntStream within =
+                IntStream.concat(
+                    owners.intStream().filter(owner -> owner >= 0 && reader.needsAllOf(owner)),
+                    owners.intStream().filter(forItsIds));
             var sieve = new Sieve(reader::wants, reader::mayNeed);
-            List<Step> steps = block.steps(file, sieve);
+            List<Step> steps = block.steps(file, within, sieve);
             for (int i = 0; i < owners.size(); i++) {
               if (owners.getInt(i) < 0) {
                 addApart(steps, block, ~owners.getInt(i), reader, sieve);
