@@ -143,7 +143,7 @@ With `past_bytes` at 1,048,576, the largest folder in a look each second had 1,0
 
 - `get --at` without a tenant reads them one by one, since `/v1/resources` takes no `at`.
 - A member that is wiped or new has no past, nor has one that crashes between loading a snapshot and writing its leap. A leap begins at the member's own last snapshot.
-- A tenant's revert does not see that another tenant has had an interface id, if that tenant's part of the past [has been dropped](shared-past.md).
+- An operator's revert does not see that another tenant has had an interface id, if that tenant's part of the past [has been dropped](shared-past.md). Otherwise one tenant could keep every other's guests from coming back.
 - A deleted tenant's stamp is always 0, so `--if-stamp` cannot notice that it was put back and deleted again.
 - A refusal that the log gives only after numbers have settled is not turned into a shortfall.
 - A revert takes no `wait=up`.

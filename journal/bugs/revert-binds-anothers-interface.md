@@ -8,6 +8,8 @@ Status: fixed
 
 **Cause.** The search read only the tenant's own ports.
 
-**Fix.** For a tenant's revert it reads all tenants' ports, back to the deletion. A leap on the way gives a 410.
+**Fix.** It reads all tenants' ports, back to the deletion, and the port comes back unbound. A leap on the way gives a 410.
 
 **Test.** `RevertPlanTest.aTenantTakesNoInterfaceThatHasBeenAnothers`, and `RevertModelTest`.
+
+**A failed fix.** At first only a tenant's own revert looked. A tester then had an operator's revert bind a guest that was quarantined under another tenant (`norDoesAnOperatorsRevert`).

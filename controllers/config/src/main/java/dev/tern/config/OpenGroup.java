@@ -12,6 +12,7 @@ import dev.tern.config.command.Cost;
 import dev.tern.config.command.Group;
 import dev.tern.config.command.Logged;
 import dev.tern.config.command.Result;
+import dev.tern.config.command.Reverting;
 import dev.tern.config.command.SavedForm;
 import dev.tern.config.command.TokenAct;
 import dev.tern.config.field.Problem;
@@ -86,7 +87,12 @@ final class OpenGroup implements Transaction.Effects {
       transaction.room = room;
       transaction.sparing = logged == null ? null : logged.spared;
       taken = transaction.run(change.ops());
-    } catch (Refusal refusal) {
+    } catch (Refusal refused) {
+      boolean replans =
+          logged != null
+              && logged.reverting != null
+              && state.levels.has(Feature.REVERTS_OVERTAKEN_FROM_OUTSIDE);
+      Refusal refusal = replans ? Reverting.orOvertaken(refused) : refused;
       cost =
           transaction.cost(
               change.ops(),

@@ -59,6 +59,7 @@ final class RecordedPast implements Past {
           .filter(former -> reader.wants(former.owner()) && reader.mayNeed(former))
           .toList()
           .forEach(reader::undo);
+      reader.groupUndone();
     }
   }
 

@@ -183,6 +183,13 @@ final class RevertJudge {
             "a locked port is neither enabled nor deleted",
             seen);
         demand(
+            had == null
+                || !had.has("locked")
+                || is == null
+                || same(had, is, List.of("subnet", "security_groups")),
+            "a locked port stays in its subnet and groups",
+            seen);
+        demand(
             named.contains(name) || was == null || !isLeftUnplugged(was, is, origin),
             "a guest that stays unplugged is named",
             seen);
@@ -238,6 +245,7 @@ final class RevertJudge {
     if (!is.has("switch")) {
       return;
     }
+    demand(own || guest == null, "no guest is bound that was another tenant's last", seen);
     if (own && guest.port.has("switch")) {
       demand(
           same(guest.port, is, List.of("instance_id", "project_id")),

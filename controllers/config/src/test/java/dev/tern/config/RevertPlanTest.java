@@ -147,7 +147,7 @@ class RevertPlanTest {
         Command.Revert command =
             reverts.plan(Caller.OPERATOR, reverts.wayTo(group, name), name, false, null);
         var older = new WayBack(reverts.past, halfway, group, name, null);
-        var _ = older.guests(false);
+        var _ = older.guests();
         var inTwo = new WayBack(reverts.past, driver.catalog(), group, name, older.kept());
         assertThat(reverts.plan(Caller.OPERATOR, inTwo, name, false, null)).isEqualTo(command);
         JsonNode listed = Json.MAPPER.readTree(command.submit().change().toJson()).get("ops");
@@ -448,6 +448,79 @@ class RevertPlanTest {
     assertThat(notRestoredBy(ACME)).containsExactly("vm");
 
     assertThat(driver.get("port acme/vm").has("switch")).isFalse();
+  }
+
+  @Test
+  void norDoesAnOperatorsRevert() {
+    String id = driver.field("port acme/vm", "iface_id");
+    change("delete floating_ip acme/f", "delete port acme/vm");
+    change("put port bolt/next {subnet: 'web', locked: true, iface_id: '%s'}".formatted(id));
+    assertThat(Driver.refused(revert(Caller.OPERATOR))).endsWith("is taken by port bolt/next");
+    change("delete port bolt/next");
+
+    assertThat(notRestoredBy(Caller.OPERATOR)).containsExactly("vm");
+
+    assertThat(driver.get("port acme/vm").toString()).doesNotContain(id, "switch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTenantIsNotReadmittedWhereAnOperatorHasChosenOthers(boolean beforeItsDeletion) {
+    change("delete tenant bolt {cascade: true}", "put tenant next");
+    change("patch external_network public {tenants: ['acme']}");
+    beginHere();
+    change("delete floating_ip acme/f", "patch router acme/edge {external_network: null}");
+    String handOver = "patch external_network public {tenants: ['next']}";
+    String deletion = "delete tenant acme {cascade: true}";
+    change(beforeItsDeletion ? handOver : deletion);
+    change(beforeItsDeletion ? deletion : handOver);
+
+    assertThat(Driver.refused(revert(Caller.OPERATOR))).contains("is not among the tenants");
+  }
+
+  @Test
+  void twoThatWereDeletedTogetherAreBothReadmitted() {
+    change("patch external_network public {tenants: ['acme', 'bolt']}");
+    beginHere();
+    change("delete tenant acme {cascade: true}", "delete tenant bolt {cascade: true}");
+    driver.settle();
+    Driver.accepted(
+        apply(reverts.plan(Caller.OPERATOR, reverts.wayTo(start, "bolt"), "bolt", false, null)));
+
+    assertThat(notRestoredBy(Caller.OPERATOR)).isEmpty();
+
+    assertThat(driver.get("external_network public").get("tenants")).hasSize(2);
+  }
+
+  @Test
+  void aLockedPortStaysInItsSubnetAndGroups() {
+    change("delete floating_ip acme/f");
+    beginHere();
+    change(
+        "put network acme/jail",
+        "put subnet acme/jail {network: 'jail', cidr: '10.9.0.0/24'}",
+        "put security_group acme/none",
+        "patch port acme/vm {locked: true, subnet: 'jail', security_groups: ['none'], labels: null}");
+
+    assertThat(notRestoredBy(Caller.OPERATOR)).contains("vm", "jail", "none");
+
+    assertThat(driver.get("port acme/vm").toString()).contains("jail", "10.9.0.", "none", "shop");
+  }
+
+  @Test
+  void anOfportThatPassesOnWhileThePlanIsMadeLosesNoPort() {
+    String ofport = driver.field("port acme/vm", "ofport");
+    change("delete floating_ip acme/f", "delete port acme/vm");
+    driver.settle();
+    WayBack early = reverts.wayTo(start, "acme");
+    Command.Revert tried = revert(Caller.OPERATOR, false, "key");
+    change("put port bolt/new {subnet: 'web', switch: 'hv-2', ofport: " + ofport + "}");
+
+    assertThat(Driver.refused(apply(tried))).startsWith("503");
+    Result saved = apply(reverts.plan(Caller.OPERATOR, early, "acme", false, "key"));
+
+    assertThat(Driver.accepted(saved).notRestored()).isEmpty();
+    assertThat(driver.field("port acme/vm", "switch")).isEqualTo("hv-2");
   }
 
   @Test

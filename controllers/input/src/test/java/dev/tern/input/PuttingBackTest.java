@@ -168,6 +168,19 @@ class PuttingBackTest {
   }
 
   @Test
+  void aDeletedTenantIsReadmittedToItsExternalNetwork() {
+    long group = furnish("named", 1);
+    String fields = "'cidr': '203.0.113.0/24', 'switches': ['hidden'], 'tenants': ['named']";
+    operator.change("", put("external_network", "private", fields)).ok();
+    operator.send("DELETE", "/v1/tenants/named?cascade=true", "").ok();
+    revert(operator, "named", group + "&dry_run").ok();
+
+    revert(operator, "named", group).ok();
+
+    assertThat(operator.get("/v1/external-networks/private").ok().get("tenants")).hasSize(1);
+  }
+
+  @Test
   void aBodyIsRefusedAndSavesNothing() {
     long group = furnish("bodied", 1);
     operator.change("", put("port", "bodied/new", "'subnet': 'web'")).ok();

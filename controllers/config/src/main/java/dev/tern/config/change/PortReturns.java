@@ -31,6 +31,17 @@ final class PortReturns {
   private static final List<Field<?>> PLACEMENT =
       Schema.of(Kind.PORT).fields.members().stream().filter(field -> field.operatorsOnly).toList();
 
+  private static final List<Field<?>> REACH =
+      List.of(
+          PortSchema.SUBNET,
+          PortSchema.SECURITY_GROUPS,
+          PortSchema.FILTERED,
+          PortSchema.ANTI_SPOOFING,
+          PortSchema.PAIRS);
+
+  private static final List<Field<?>> ADDRESSES =
+      List.of(PortSchema.IP, PortSchema.IP6, PortSchema.MAC);
+
   /** Stands for a name whose resource has been deleted. */
   private static final String GONE = "";
 
@@ -49,7 +60,7 @@ final class PortReturns {
       BiConsumer<ResourceName, String> shortfalls) {
     this.way = way;
     this.now = way.now();
-    this.guests = way.guests(!byOperator);
+    this.guests = way.guests();
     this.byOperator = byOperator;
     this.keepsPlacement = keepsPlacement || !byOperator;
     this.shortfalls = shortfalls;
@@ -67,7 +78,7 @@ final class PortReturns {
     String id = (last == null ? old : last).ifaceId();
     List<Fields> restraints = new ArrayList<>(List.of(has));
     Fields latest = has;
-    boolean plugs = true;
+    boolean stays = keepsPlacement;
     if (id == null
         || (present != null
             && (id.equals(present.ifaceId()) || (keepsPlacement && last == null)))) {
@@ -78,21 +89,28 @@ final class PortReturns {
       shortfalls.accept(name, "it was deleted, and another port has taken its place");
     } else {
       Sighting guest = guests.latestOf(id, name);
-      plugs = byOperator || (isItsOwnDelete(guest, name) && !guests.mayHavePassedOn(id));
-      latest = guest.own() && plugs ? fieldsOf(guest) : has;
+      if (!guest.own() && byOperator) {
+        // If the other tenant still has it, the state machine refuses the revert.
+        if (now.portsWithId(id).isEmpty()) {
+          shortfalls.accept(name, "its interface has been another tenant's since");
+          stays = true;
+        }
+      } else if (byOperator || (isItsOwnDelete(guest, name) && !guests.mayHavePassedOn(id))) {
+        latest = fieldsOf(guest);
+      } else {
+        noteUnbound(name, was);
+      }
       guests.namesakesSince(id, name).forEach(each -> restraints.add(fieldsOf(each)));
       if (guest.own()) {
         restraints.add(fieldsOf(guest));
       }
     }
-    if (!plugs) {
-      noteUnbound(name, was);
-    }
-    Fields fields = restrained(was, restraints);
+    Fields fields =
+        restrained(has.getOr(PortSchema.LOCKED, false) ? confined(was, has) : was, restraints);
     if (!fields.equals(was)) {
       shortfalls.accept(name, RevertPlan.RESTRAINED);
     }
-    return placed(name, fields, latest, present, has);
+    return placed(name, fields, stays ? latest : fields, latest, has);
   }
 
   private void noteUnbound(ResourceName name, Fields was) {
@@ -130,6 +148,12 @@ final class PortReturns {
     return RevertPlan.writable(sighting.port(), stillThere, sighting.former().notes());
   }
 
+  /** An operator may have put a locked port where it can do no harm. */
+  private static Fields confined(Fields was, Fields has) {
+    Fields fields = taking(REACH, has, was);
+    return was.sameIn(has, PortSchema.SUBNET) ? fields : taking(ADDRESSES, has, fields);
+  }
+
   /** It is locked if any of the forms is, and has the lowest of each of their limits. */
   private static Fields restrained(Fields was, List<Fields> forms) {
     Fields fields = was.with(PortSchema.LOCKED, null).with(PortSchema.LIMITS, null);
@@ -151,11 +175,14 @@ final class PortReturns {
   }
 
   /**
+   * Gives a port a place, as far as it can have that.
+   *
    * @param latest where its guest is, or was last
    */
   private Fields placed(
-      ResourceName name, Fields wanted, Fields latest, @Nullable Port present, Fields has) {
-    Fields place = keepsPlacement ? latest : wanted;
+      ResourceName name, Fields wanted, Fields chosen, Fields latest, Fields has) {
+    Resource present = now.find(name);
+    Fields place = chosen;
     if (servesAnother(latest, place)) {
       shortfalls.accept(name, "it serves another instance now, so it stays where that is");
       place = latest;

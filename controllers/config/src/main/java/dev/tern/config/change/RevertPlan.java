@@ -1,5 +1,6 @@
 package dev.tern.config.change;
 
+import dev.tern.config.command.Reverting;
 import dev.tern.config.command.Shortfall;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.Fields;
@@ -109,10 +110,9 @@ public final class RevertPlan {
               .filter(each -> then.find(now.nameOf(each)) == null)
               .toList();
       newer.forEach(each -> add(delete(now.nameOf(each))));
-      for (Resource each : newer) {
+      for (Resource each : now.all(present.key(), Kind.PORT).toList()) {
         if (now.notes(each).getOr(PortSchema.LOCKED, false)) {
-          isHeldBack = true;
-          leave(now.nameOf(each), "an operator has locked it, so it is not deleted");
+          keepLocked(each);
         }
       }
     }
@@ -121,6 +121,24 @@ public final class RevertPlan {
           "%d resources differ, and a change takes at most %d"
               .formatted(count, Limits.OPERATIONS_PER_CHANGE));
     }
+  }
+
+  private void keepLocked(Resource port) {
+    ResourceName name = now.nameOf(port);
+    if (then.find(name) == null) {
+      isHeldBack = true;
+      leave(name, "an operator has locked it, so it is not deleted");
+    }
+    for (ResourceName each : newerReferents(port)) {
+      isHeldBack = true;
+      leave(each, name + " still refers to it");
+    }
+  }
+
+  private List<ResourceName> newerReferents(Resource present) {
+    return referents(present, now).stream()
+        .filter(each -> each.kind().inTenant() && then.find(each) == null)
+        .toList();
   }
 
   /** The refusal of a revert that no one change can hold. */
@@ -166,12 +184,18 @@ public final class RevertPlan {
         return;
       } catch (Refusal refusal) {
         Problem problem = refusal.problem();
-        if (trials == MOST_TRIALS
-            || problem.op() == Problem.NO_OP
-            || !mayLeave(ops.get(problem.op()).target(), problem)) {
+        if (trials == MOST_TRIALS || problem.op() == Problem.NO_OP) {
           throw refusal;
         }
-        leave(ops.get(problem.op()).target(), problem.reason());
+        Operation op = ops.get(problem.op());
+        if (PortSchema.OFPORT.name().equals(problem.field())
+            && op.fields().get(PortSchema.OFPORT) != null) {
+          steps.put(op.target(), List.of(op.withFields(op.fields().with(PortSchema.OFPORT, null))));
+        } else if (mayLeave(op.target(), problem)) {
+          leave(op.target(), problem.reason());
+        } else {
+          throw Reverting.orOvertaken(refusal);
+        }
       }
     }
   }
@@ -223,8 +247,7 @@ public final class RevertPlan {
         referrersOf(name).forEach(each -> next.add(new Shortfall(each, "it needs " + name)));
       }
       if (present != null && dropped != null) {
-        referents(present, now).stream()
-            .filter(each -> each.kind().inTenant() && then.find(each) == null)
+        newerReferents(present)
             .forEach(each -> next.add(new Shortfall(each, name + " still refers to it")));
       }
     }
@@ -326,16 +349,21 @@ public final class RevertPlan {
     return fields;
   }
 
-  /** A tenant's deletion takes it off the external networks that name their tenants. */
+  /**
+   * A tenant's deletion takes it off the external networks that name their tenants. One that has
+   * admitted another since may be meant for that one alone.
+   */
   private void readmit(Resource old) {
-    for (Resource was : then.all(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK).toList()) {
-      Resource network = now.find(Kind.EXTERNAL_NETWORK, was.key());
-      Field<List<String>> field = ExternalNetworkSchema.TENANTS;
-      List<String> names = network == null ? null : new Views(now).fields(network).get(field);
-      if (network != null && names != null && referents(was, then).contains(tenant)) {
+    Field<List<String>> field = ExternalNetworkSchema.TENANTS;
+    for (Map.Entry<Resource, List<String>> each : way.lastNetworks().entrySet()) {
+      Resource network = each.getKey();
+      List<String> names = new Views(now).fields(network).get(field);
+      if (names != null && each.getValue().containsAll(names)) {
         List<String> more = Stream.concat(names.stream(), Stream.of(old.name())).toList();
         Fields fields = Fields.EMPTY.with(field, more);
         add(new Operation(Verb.PATCH, now.nameOf(network), network.revision(), 0, false, fields));
+      } else if (names != null) {
+        note(now.nameOf(network), "it has admitted others since, so the tenant is not added");
       }
     }
   }

@@ -1,7 +1,9 @@
 package dev.tern.config.command;
 
+import dev.tern.config.field.Problem;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
+import dev.tern.config.schema.PortSchema;
 import dev.tern.config.store.Store;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -37,6 +39,18 @@ public record Reverting(
       throw new Refusal(
           Code.OVERTAKEN, "tenant " + tenant + " changed while its revert was worked out; retry");
     }
+  }
+
+  /**
+   * A plan also rests on what the stamp does not cover: that an ofport is free, and that an
+   * external network is as it was read. Another plan can do without either.
+   */
+  public static Refusal orOvertaken(Refusal refusal) {
+    Problem problem = refusal.problem();
+    return problem.code() == Code.REVISION
+            || (problem.code() == Code.CONFLICT && PortSchema.OFPORT.name().equals(problem.field()))
+        ? new Refusal(Code.OVERTAKEN, problem.detail() + "; retry")
+        : refusal;
   }
 
   /** It begins with the command's type. */

@@ -104,12 +104,12 @@ public final class PortSchema extends Schema<Port> {
               Port::securityGroups)
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval())
           .column(1);
-  static final Field<Boolean> FILTERED =
+  public static final Field<Boolean> FILTERED =
       FIELDS
           .value(6, "filtered", ValueType.FLAG, Port::filtered)
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byBecoming(true))
           .byDefault(true);
-  static final Field<Boolean> ANTI_SPOOFING =
+  public static final Field<Boolean> ANTI_SPOOFING =
       FIELDS
           .value(24, "anti_spoofing", ValueType.FLAG, port -> port.link().open() ? false : null)
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())

@@ -46,12 +46,11 @@ public final class Guests implements Past.Reader {
   }
 
   /** What a finished one has seen. */
-  record Seen(List<Sighting> sightings, boolean leapt, boolean everyOwner, int sure) {}
+  record Seen(List<Sighting> sightings, boolean leapt, int sure) {}
 
   private final Catalog now;
   private final Past past;
   private final IntPredicate isOwn;
-  private final boolean everyOwner;
   private final Set<String> ids = new HashSet<>();
   private final IntSet idHashes = new IntOpenHashSet();
   private final Set<String> names = new HashSet<>();
@@ -70,11 +69,10 @@ public final class Guests implements Past.Reader {
   /** So many sightings came after all that has been dropped of other tenants. */
   private int sure = Integer.MAX_VALUE;
 
-  Guests(Catalog now, Past past, IntPredicate isOwn, boolean everyOwner) {
+  Guests(Catalog now, Past past, IntPredicate isOwn) {
     this.now = now;
     this.past = past;
     this.isOwn = isOwn;
-    this.everyOwner = everyOwner;
   }
 
   /** Call before reading, for each guest that a port may get back. */
@@ -98,7 +96,7 @@ public final class Guests implements Past.Reader {
 
   @Override
   public boolean wants(int owner) {
-    return everyOwner || isOwn.test(owner);
+    return true;
   }
 
   /** Or one tenant could end another's revert, by writing more than is kept. */
@@ -186,7 +184,7 @@ public final class Guests implements Past.Reader {
   }
 
   Seen seen() {
-    return new Seen(sightings, leapt, everyOwner, sure);
+    return new Seen(sightings, leapt, sure);
   }
 
   /**

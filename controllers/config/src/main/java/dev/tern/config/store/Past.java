@@ -31,6 +31,9 @@ public interface Past {
 
     void undo(Former former);
 
+    /** It follows the formers of each group. */
+    default void groupUndone() {}
+
     /**
      * The next formers stand for groups that the member has skipped. What came and went within
      * those has left none.

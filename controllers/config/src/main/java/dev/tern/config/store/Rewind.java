@@ -81,6 +81,16 @@ public final class Rewind {
     return last.get(Store.id(earlier));
   }
 
+  /** A tenant's name, if it exists or is in the earlier state. */
+  @Nullable String nameOfTenant(int key) {
+    Former former = then.get(Store.id(Kind.TENANT, key));
+    Resource tenant =
+        former == null || former.resource() == null
+            ? now.find(Kind.TENANT, key)
+            : former.resource();
+    return tenant == null ? null : tenant.name();
+  }
+
   /** The key that a tenant's name stood for, or {@link Resource#NO_KEY}. */
   public int tenantCalled(String name) {
     return earlier(Resource.SYSTEM_TENANT)

@@ -1,8 +1,10 @@
 package dev.tern.config.store;
 
 import dev.tern.config.field.ResourceName;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.model.Tenant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +27,19 @@ final class TenantLine {
   private final Set<Integer> keys = new HashSet<>();
   private final Map<Integer, Former> creations = new HashMap<>();
 
+  /** For each that was deleted, the external networks that named it until then. */
+  private final Map<Integer, List<ExternalNetwork>> networksLeft = new HashMap<>();
+
+  /** Those of the group that is being undone, by key. */
+  private final Map<Integer, ExternalNetwork> networksInGroup = new TreeMap<>();
+
+  private final List<Integer> deletedInGroup = new ArrayList<>();
+
   /** So many of the events came after the latest leap. */
   private int sure = Integer.MAX_VALUE;
 
   /** What a finished one has seen. */
-  record Seen(List<Former> events, int sure) {}
+  record Seen(List<Former> events, int sure, Map<Integer, List<ExternalNetwork>> networksLeft) {}
 
   TenantLine(String name, Catalog now, Past past) {
     this.name = name;
@@ -38,13 +49,39 @@ final class TenantLine {
 
   void undo(Former former) {
     Resource old = former.resource();
-    if (former.kind() == Kind.TENANT
-        && (old == null
-            ? keys.contains(former.key()) && creations.putIfAbsent(former.key(), former) == null
-            : old.name().equals(name) && keys.add(old.key()))) {
-      past.hold(former.heapBytes());
-      events.add(former);
+    if (old instanceof ExternalNetwork network) {
+      networksInGroup.putIfAbsent(network.key(), network);
+    } else if (old instanceof Tenant && old.name().equals(name) && keys.add(old.key())) {
+      deletedInGroup.add(old.key());
+      add(former);
+    } else if (old == null
+        && former.kind() == Kind.TENANT
+        && keys.contains(former.key())
+        && creations.putIfAbsent(former.key(), former) == null) {
+      add(former);
     }
+  }
+
+  private void add(Former event) {
+    past.hold(event.heapBytes());
+    events.add(event);
+  }
+
+  /** A deletion writes the networks that name its tenant, in no fixed order. */
+  void groupUndone() {
+    for (int tenant : deletedInGroup) {
+      networksLeft.put(
+          tenant,
+          networksInGroup.values().stream()
+              .filter(each -> each.tenants() != null && each.isOpenTo(tenant))
+              .toList());
+    }
+    deletedInGroup.clear();
+    networksInGroup.clear();
+  }
+
+  List<ExternalNetwork> networksLeftBy(int tenant) {
+    return networksLeft.getOrDefault(tenant, List.of());
   }
 
   void leap() {
@@ -57,6 +94,7 @@ final class TenantLine {
 
   /** Goes on with one that began at the group which this has reached. */
   void undo(Seen earlier) {
+    networksLeft.putAll(earlier.networksLeft);
     earlier.events.stream().limit(earlier.sure).forEach(this::undo);
     if (earlier.sure != Integer.MAX_VALUE) {
       leap();
@@ -65,7 +103,7 @@ final class TenantLine {
   }
 
   Seen seen() {
-    return new Seen(List.copyOf(events), sure);
+    return new Seen(List.copyOf(events), sure, Map.copyOf(networksLeft));
   }
 
   /** The tenants that reverts have made. */
@@ -95,7 +133,7 @@ final class TenantLine {
   @Nullable Former lastDeletion(Set<Integer> tenants) {
     return events.stream()
         .limit(sure)
-        .filter(each -> each.resource() != null && tenants.contains(each.key()))
+        .filter(each -> each.resource() instanceof Tenant && tenants.contains(each.key()))
         .findFirst()
         .orElse(null);
   }

@@ -3,15 +3,20 @@ package dev.tern.config.store;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,14 +63,10 @@ public final class WayBack {
     rewind = new Rewind(now, past::hold);
     line = new TenantLine(name, now, past);
     long through = earlier == null ? group : earlier.from;
-    Consumer<Former> both = ((Consumer<Former>) rewind::undo).andThen(line::undo);
-    past.read(
-        now.position(),
-        through,
-        new OneOwner(Resource.SYSTEM_TENANT, both, line::leap, () -> false));
+    past.read(now.position(), through, new Tenants(line, rewind::undo, () -> false));
     tenant = earlier == null ? rewind.tenantCalled(name) : earlier.tenant;
     if (tenant != Resource.NO_KEY) {
-      past.read(now.position(), through, new OneOwner(tenant, rewind::undo, () -> {}, () -> false));
+      past.read(now.position(), through, new Holdings(tenant, rewind));
     }
     if (earlier == null) {
       then = rewind.catalog(group, tenant, () -> past.hold(INDEXED_BYTES));
@@ -77,21 +78,40 @@ public final class WayBack {
     }
   }
 
-  private record OneOwner(int owner, Consumer<Former> sink, Runnable onLeap, BooleanSupplier enough)
-      implements Past.Reader {
+  private record Holdings(int tenant, Rewind rewind) implements Past.Reader {
     @Override
-    public boolean wants(int other) {
-      return other == owner;
+    public boolean wants(int owner) {
+      return owner == tenant;
     }
 
     @Override
     public void undo(Former former) {
-      sink.accept(former);
+      rewind.undo(former);
+    }
+  }
+
+  /** Reads the tenants themselves, with the switches and external networks. */
+  private record Tenants(TenantLine line, Consumer<Former> also, BooleanSupplier enough)
+      implements Past.Reader {
+    @Override
+    public boolean wants(int owner) {
+      return owner == Resource.SYSTEM_TENANT;
+    }
+
+    @Override
+    public void undo(Former former) {
+      also.accept(former);
+      line.undo(former);
+    }
+
+    @Override
+    public void groupUndone() {
+      line.groupUndone();
     }
 
     @Override
     public void leap() {
-      onLeap.run();
+      line.leap();
     }
 
     @Override
@@ -130,6 +150,25 @@ public final class WayBack {
     return deletion;
   }
 
+  /**
+   * The external networks that named it until that deletion, and still exist. Each has the names of
+   * the tenants that it had then.
+   */
+  public SequencedMap<Resource, List<String>> lastNetworks() {
+    SequencedMap<Resource, List<String>> networks = new LinkedHashMap<>();
+    for (ExternalNetwork was : line.networksLeftBy(lastOfTenant().key())) {
+      Resource network = now.find(Kind.EXTERNAL_NETWORK, was.key());
+      if (network != null && network.name().equals(was.name())) {
+        networks.put(
+            network,
+            Objects.requireNonNull(was.tenants()).stream()
+                .flatMap(key -> Stream.ofNullable(rewind.nameOfTenant(key)))
+                .toList());
+      }
+    }
+    return networks;
+  }
+
   /** Whether the tenant that has the name now is the earlier one, or of one origin by reverts. */
   public boolean isContinuedBy(Resource present) {
     return sharesOrigin(line.originOf(present.key()));
@@ -154,12 +193,7 @@ public final class WayBack {
       var before = new TenantLine(name.name(), then, past);
       BooleanSupplier traced = () -> before.creationOf(before.originOf(tenant)) != null;
       BooleanSupplier met = () -> before.originOf(origin) == before.originOf(tenant);
-      readOn(
-          new OneOwner(
-              Resource.SYSTEM_TENANT,
-              before::undo,
-              before::leap,
-              () -> met.getAsBoolean() || traced.getAsBoolean()));
+      readOn(new Tenants(before, _ -> {}, () -> met.getAsBoolean() || traced.getAsBoolean()));
       if (met.getAsBoolean()) {
         return true;
       }
@@ -183,13 +217,9 @@ public final class WayBack {
     }
   }
 
-  /**
-   * Reads the past again, for the guests of the earlier state that their ports no longer have.
-   *
-   * @param everyOwner whether to notice that another tenant has had one, which takes longer
-   */
-  public Guests guests(boolean everyOwner) {
-    var guests = new Guests(now, past, kin()::contains, everyOwner);
+  /** Reads the past again, for the guests of the earlier state that their ports no longer have. */
+  public Guests guests() {
+    var guests = new Guests(now, past, kin()::contains);
     for (Resource old : then.all(tenant, Kind.PORT).toList()) {
       guests.seek(then.nameOf(old), ((Port) old).ifaceId());
       Former deletion = rewind.lastOf(old);
@@ -197,7 +227,7 @@ public final class WayBack {
         guests.seek(then.nameOf(old), last.ifaceId());
       }
     }
-    if (earlier != null && earlier.guests != null && earlier.guests.everyOwner() == everyOwner) {
+    if (earlier != null && earlier.guests != null) {
       past.read(now.position(), earlier.from, guests);
       guests.undo(earlier.guests);
     } else {

@@ -171,7 +171,10 @@ public final class PastSearch implements Past {
                     ? steps
                     : steps.subList(
                         (int) Math.max(0, group - block.from()), (int) (through - block.from()));
-            after.reversed().forEach(step -> step.formers().reversed().forEach(reader::undo));
+            for (Step step : after.reversed()) {
+              step.formers().reversed().forEach(reader::undo);
+              reader.groupUndone();
+            }
           }
           return EARLIER;
         });

@@ -127,8 +127,8 @@ class PastLanesTest {
     change("put port t1/next {subnet: 'web', iface_id: 'id0'}");
     change("delete port t1/next");
 
-    assertThat(wayTo("t0").guests(true).latestOf("id0", portOf("t0")).own()).isFalse();
-    assertThat(wayTo("t2").guests(true).latestOf("id2", portOf("t2")).own()).isTrue();
+    assertThat(wayTo("t0").guests().latestOf("id0", portOf("t0")).own()).isFalse();
+    assertThat(wayTo("t2").guests().latestOf("id2", portOf("t2")).own()).isTrue();
   }
 
   @Test
