@@ -32,3 +32,8 @@ It missed all four holes that a tester then found in the first fix. It had no me
 
 Each wave takes about half a second longer. Each member reads its peers' notes twenty times a second.
 At level 8, the rollout's calls get a 503 until most input controllers run this release, and no step is taken while most disks are full.
+
+## The way back, between real releases
+
+`tools/upgrade-test` now also turns an upgrade from 0.8.0 back under load, and then finishes it. Its first run failed in the checker, which took any table of the old rules after a takeover for wrong.
+The checker knows only this release's rules. So `--turned-back` names the seconds of the way back, and from a bundle in those until the next takeover a switch is judged as before the upgrade: by order and delay. The run from 0.7.0 does not use it.

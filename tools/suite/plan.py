@@ -51,6 +51,7 @@ COMMANDS = [
     Job("record", Needs(UNTIMED, 8, disk=True), command=("tools/black-box-tests", "record")),
     Job("audit", Needs(UNTIMED, 16, disk=True), command=("tools/black-box-tests", "audit")),
     Job("upgrade", Needs(UNTIMED, 6, disk=True, online=True), command=("tools/black-box-tests", "upgrade")),
+    Job("way-back", Needs(UNTIMED, 6, disk=True, online=True), command=("tools/black-box-tests", "way-back")),
     Job("neutron", Needs(UNTIMED, 6, disk=True), command=("integrations/neutron/test", "quick")),
     Job("release", Needs(UNTIMED, 6, disk=True), command=("tools/release-test",)),
 ]

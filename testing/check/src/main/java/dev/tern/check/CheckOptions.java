@@ -34,6 +34,15 @@ public final class CheckOptions {
   public boolean upgraded;
 
   @Option(
+      names = "--turned-back",
+      paramLabel = "FROM:TO",
+      converter = Period.Converter.class,
+      description =
+          "Between these Unix times, in seconds, that release took its switches back. Each must"
+              + " be taken over again.")
+  public List<Period> turnsBack = new ArrayList<>();
+
+  @Option(
       names = "--outage",
       paramLabel = "FROM:TO",
       converter = Period.Converter.class,

@@ -145,6 +145,7 @@ final class SwitchAudit implements Expecting {
       bullied |= step.effect().bullying;
       step.effect().installedAt(name, entry.timeUs, bullied, excused(entry.timeUs));
     }
+    olderRules |= options.upgraded && turnsBack(entry.timeUs);
     olderRules &= digest != expectedDigest;
     if (entry.to < highestVersion) {
       report(Promise.FORWARD_ONLY, "goes back from group " + highestVersion + " to " + entry.to);
@@ -163,6 +164,10 @@ final class SwitchAudit implements Expecting {
     }
     version = entry.to;
     highestVersion = Math.max(highestVersion, version);
+  }
+
+  private boolean turnsBack(long timeUs) {
+    return options.turnsBack.stream().anyMatch(period -> period.overlaps(timeUs, timeUs));
   }
 
   private String sizes() {

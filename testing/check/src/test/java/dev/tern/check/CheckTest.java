@@ -100,6 +100,12 @@ class CheckTest {
     assertThat(broken()).isEmpty();
     bundleTo(5).add().add(older);
     assertThat(broken()).containsExactly(Promise.PREFIX);
+
+    long backUs = bundleTo(5).timeUs();
+    run.options.turnsBack.add(new Period(backUs - 2, backUs - 1));
+    assertThat(broken()).containsExactly(Promise.PREFIX);
+    run.options.turnsBack.add(new Period(backUs - 1, backUs));
+    assertThat(broken()).containsExactly(Promise.DELIVERED);
   }
 
   @Test
