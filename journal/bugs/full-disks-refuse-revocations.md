@@ -14,4 +14,6 @@ A patch passed whatever else it set, if it had `enabled: false` or `remove_rules
 
 **A wrong guess.** The first rule refused every write of a label. Neutron's driver fences each change by a label of the tenant, so it would still have revoked nothing.
 
+A tester then showed three grants that still passed: removing a route that drops, narrowing a pair's range to one address, which draws its traffic, and ending a member's draining. [One race is left](racing-revocations-give-back.md).
+
 **Test.** `RevocationsTest`, and `FullDiskTest.withAllDisksFullOnlyReadsRevocationsAndInstallsGoOnAlsoAfterARestart`.

@@ -18,9 +18,9 @@ public record AddressPair(Cidr range, long mac, int slot) {
     return range.single();
   }
 
-  /** Whether it allows all that the other does. */
+  /** Whether it allows all that the other does. A single address also draws its traffic. */
   public boolean covers(AddressPair other) {
-    return mac == other.mac && range.covers(other.range);
+    return mac == other.mac && single() == other.single() && range.covers(other.range);
   }
 
   static void write(ByteBuf out, AddressPair pair) {

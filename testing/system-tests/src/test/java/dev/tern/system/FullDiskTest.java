@@ -9,6 +9,8 @@ import dev.tern.launcher.Fault;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -293,6 +296,36 @@ class FullDiskTest {
       narrow.accept(1);
       assertThatThrownBy(() -> IntStream.range(2, 100).forEach(narrow))
           .hasMessageContaining("has used its share of the last room");
+    }
+  }
+
+  @Test
+  @KnownBug(value = "racing-revocations-give-back", sometimes = true)
+  void ofTwoRacingRevocationsOneIsRefused() {
+    TernClient client = cluster.client();
+    List<Map<String, String>> rules =
+        List.of(Map.of("direction", "ingress"), Map.of("direction", "egress"));
+    List<String> groups =
+        IntStream.range(0, 5).mapToObj(n -> "/v1/tenants/racing/security-groups/g" + n).toList();
+    client.call("PUT", "/v1/tenants/racing", Map.of());
+    groups.forEach(group -> client.call("PUT", group, Map.of("rules", rules)));
+    inputs().forEach(FullDiskTest::fill);
+    inputs().forEach(node -> awaitAdvice(node, "its disk is full"));
+    assertRefused();
+    try (var brief = new TernClient(cluster.local().access(), Duration.ofSeconds(1))) {
+      for (String group : groups) {
+        List<CompletableFuture<Boolean>> saved =
+            rules.stream()
+                .map(rule -> Map.of("rules", List.of(rule)))
+                .map(
+                    body ->
+                        CompletableFuture.runAsync(
+                            () -> brief.call("PUT", group, body), Thread::startVirtualThread))
+                .map(call -> call.handle((_, failure) -> failure == null))
+                .toList();
+        KnownBugs.demand(
+            () -> assertThat(saved.stream().filter(CompletableFuture::join).count()).isLessThan(2));
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.model.SecurityGroup.Protocol;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -112,7 +113,7 @@ public final class LoadBalancerSchema extends Schema<LoadBalancer> {
               Kind.PORT,
               LoadBalancer.SLOTS,
               balancer -> keys(balancer, Member::draining))
-          .is(Dependants.NONE, Allocation.GIVEN, Loss.clearable(Loss.never()))
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.never())
           .sparse()
           .noColumn()
           .about("Members to hold down, so that their connections can end before they leave.");
@@ -157,6 +158,14 @@ public final class LoadBalancerSchema extends Schema<LoadBalancer> {
 
   private LoadBalancerSchema() {
     super(LoadBalancer.class, FIELDS, Referrers.FOLLOW_FIELDS, Keys.OWN, Loss.byDeletion());
+  }
+
+  /** A member that drains may leave, but not stay and stop draining. */
+  @Override
+  boolean givesNothingBeside(Field<?> field, LoadBalancer old, LoadBalancer now) {
+    return field.equals(DRAINING_MEMBERS)
+        && Collections.disjoint(
+            keys(old, Member::draining), keys(now, member -> !member.draining()));
   }
 
   @Override

@@ -38,7 +38,7 @@ public final class RouterSchema extends Schema<Router> {
   /** A new route can take traffic from another, or drop it. */
   static final Field<List<Fields>> ROUTES =
       routes(FIELDS, 21, "routes", Limits.ROUTES_PER_ROUTER, Router::routes)
-          .is(Dependants.NONE, Allocation.GIVEN, Loss.clearable(Loss.byAnyChange()));
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byAnyChange());
 
   public static final Field<String> EXTERNAL_NETWORK =
       FIELDS

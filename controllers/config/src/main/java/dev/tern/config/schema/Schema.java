@@ -166,7 +166,13 @@ public abstract class Schema<R extends Resource> {
     return declared.stream()
         .filter(each -> each.gives(type.cast(old), oldNotes, type.cast(now), notes))
         .<Field<?>>map(Declared::field)
+        .filter(field -> !givesNothingBeside(field, type.cast(old), type.cast(now)))
         .toList();
+  }
+
+  /** Whether a field's change gives nothing after all, in view of the other fields. */
+  boolean givesNothingBeside(Field<?> field, R old, R now) {
+    return false;
   }
 
   /** What the field reads as. */
