@@ -14,7 +14,7 @@ Only the last was built. Two exact flows are the same or apart, whatever the rul
 It is done only in user space, and only where `ovs-appctl version` names a release that is not known to be mended. The kernel datapath finds a flow by its id.
 
 **Cost.** On those switches each connection has flows of its own again, and its first packets are translated. It applies to all bridges of that `ovs-vswitchd`. Each start of the agent empties the cache once.
-A revocation waits until the switch has gone through its cache, which it keeps to about a second's work.
+A revocation waits until the switch has gone through its cache, which it keeps to about a second's work. A tester's guest made 2,000 to 6,000 calls a second, which kept up to 70,000 flows there. Another tenant's revocation then acted 0.1 to 0.55 s after `installed`, and at once with wide flows.
 
 **The first form leaked.** An exact flow matches all that the switch has parsed, and the key by which it is looked up lacks the headers of IGMP, and of each family's ICMP in the other. So such a flow could never be changed.
 A tester's IGMP outlived every revocation, and reached another tenant's guest that got the deleted port's number. The agent now keeps those four kinds out by rules of its own, and turns exact flows on only once it has read them back.

@@ -103,7 +103,8 @@ final class GuestServices {
     }
     if (services.names()) {
       Match udp = to.with(IP_PROTO, Packets.UDP).with(MatchField.UDP_DST, ServedPort.DNS);
-      rules.add(NameNotes.add(entrance(udp), subnet.tenant(), services.domain()));
+      rules.add(
+          NameNotes.add(entrance(udp), subnet.tenant(), services.domain(), /* confined= */ false));
       rules.add(entrance(tcp.with(MatchField.TCP_DST, ServedPort.DNS)));
     }
     return rules;
@@ -153,7 +154,10 @@ final class GuestServices {
   static Rule named(Rule address, Port port, SubnetRecipe.Segment subnet) {
     return port.instance().named() && subnet.services().names()
         ? NameNotes.add(
-            address, port.tenant(), port.instance().hostname() + "." + subnet.services().domain())
+            address,
+            port.tenant(),
+            port.instance().hostname() + "." + subnet.services().domain(),
+            port.instance().networkNamesOnly())
         : address;
   }
 }

@@ -40,13 +40,32 @@ public final class NameNotes {
     return cookie(tenant) | Integer.toUnsignedLong(Sha256.of(name).getInt());
   }
 
-  public static Rule add(Rule rule, int tenant, String name) {
+  /** {@code confined} keeps the name to the rule's network. */
+  public static Rule add(Rule rule, int tenant, String name, boolean confined) {
     List<Action> actions = new ArrayList<>(rule.actions());
-    actions.add(Action.Note.of(Wire.toBytes(out -> Wire.writeString(out, name))));
+    byte[] note =
+        Wire.toBytes(
+            out -> {
+              Wire.writeString(out, name);
+              if (confined) {
+                out.writeBoolean(true);
+              }
+            });
+    actions.add(Action.Note.of(note));
     return new Rule(rule.table(), rule.priority(), rule.match(), actions, cookie(tenant, name));
   }
 
   public static Optional<String> in(Rule rule) {
     return rule.note().map(Wire::readString);
+  }
+
+  /** Whether a guest on this network may be told the rule's name. A note is padded with zeros. */
+  public static boolean isFor(Rule rule, int network) {
+    boolean confined =
+        rule.note()
+            .map(
+                note -> !Wire.readString(note).isEmpty() && note.isReadable() && note.readBoolean())
+            .orElse(false);
+    return !confined || rule.match().value(Question.NETWORK.field()) == network;
   }
 }

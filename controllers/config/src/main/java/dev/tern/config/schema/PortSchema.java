@@ -213,7 +213,7 @@ public final class PortSchema extends Schema<Port> {
           .since(FeatureLevel.STEADY)
           .noColumn()
           .about(
-              "Its guest can look up only the names on its own network, and not all its tenant's. Absent while it is off.");
+              "Its guest can look up only the names on its own network, and only that network can look up its name. Absent while it is off.");
 
   /** Open vSwitch has 32 bits for a rate in bytes, and for the time that a burst lasts. */
   private static final ValueType<Integer> KBPS = ValueType.number(8, 32_000_000);

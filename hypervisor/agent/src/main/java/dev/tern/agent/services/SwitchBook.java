@@ -122,12 +122,14 @@ final class SwitchBook {
       // A list that was cut short may lack the hosts on the asker's network, which come first.
       private List<Rule> find(int table, long cookie, long mask, Match match) throws IOException {
         List<Rule> any = read(table, cookie, mask, match, charge);
+        List<Rule> shown =
+            any.stream().filter(rule -> NameNotes.isFor(rule, asker.network())).toList();
         if (any.size() < MOST_RULES || asker.networkNamesOnly()) {
-          return any;
+          return shown;
         }
         Match here = match.with(Question.NETWORK, asker.network());
         List<Rule> near = read(table, cookie, mask, here, charge);
-        return near.isEmpty() ? any : near;
+        return near.isEmpty() ? shown : near;
       }
     };
   }

@@ -606,6 +606,25 @@ class ProviderNetworkTest {
     KnownBugs.demand(() -> assertThat(Connection.leaking(flow.ways())).hasSize(2));
   }
 
+  /** The machine flat plays the physical router between the two segments. */
+  @Test
+  @KnownBug("default-group-fails-between-vlans")
+  void aMemberOnAnotherSegmentIsInItsGroup() {
+    provide("flat", null);
+    site.install(
+        """
+        {'op':'put','kind':'external_network','name':'second','physical_network':'flat','vlan':102,
+         'mtu':1450,'cidr':'10.0.2.0/24','switches':['hv-1']},
+        {'op':'put','kind':'network','tenant':'red','name':'b','external_network':'second'},
+        {'op':'put','kind':'subnet','tenant':'red','name':'b','network':'b','cidr':'10.0.2.0/24'}""");
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-1", Rules.allInFrom("10.0.2.2/32"));
+    site.port("red", "member", "10.0.2.2").patch("'security_groups':['vm'],'switch':'hv-2'");
+    var member = new End(MAC, "10.0.2.2", 4000);
+    assertThat(reaches(vm, udp(member, vm.port().end(53)))).isTrue();
+    vm.port().allow("{'direction':'ingress','remote_group':'vm'}");
+    KnownBugs.demand(() -> assertThat(reaches(vm, udp(member, vm.port().end(54)))).isTrue());
+  }
+
   @Test
   void aTagWithOnlyAPriorityNamesNoVlan() {
     provide("flat", null);

@@ -226,6 +226,20 @@ class ServicesTest {
     assertThat(dig(visitor, "+short db.shop.internal")).isEqualTo("10.0.2.7");
   }
 
+  @Test
+  void suchAPortsNameIsKeptToItsNetworkToo() {
+    patchSubnet("red", "b", "'dns_domain':'shop.internal','service_ip':'" + SERVICE + "'");
+    Vm owner = guest("red", "web", "10.0.1.2", "hv-0");
+    Vm neighbour = guest("red", "back", "10.0.2.2", "hv-0");
+    Port visitor = site.port("red", "db", "10.0.2.7").patch("'switch':'hv-1','hostname':'db'");
+    assertThat(dig(owner, "+short db.shop.internal")).isEqualTo("10.0.2.7");
+
+    visitor.patch("'network_names_only':true");
+    assertThat(dig(owner, "db.shop.internal")).contains("NXDOMAIN");
+    assertThat(dig(owner, "-x 10.0.2.7")).contains("NXDOMAIN");
+    assertThat(dig(neighbour, "+short db.shop.internal")).isEqualTo("10.0.2.7");
+  }
+
   /** Each of the instance's two ports has a stack of its own, so no route hides the other. */
   @Test
   void aGuestOnTwoSubnetsPrefersTheRouteThatLeadsToItsMetadata() {
