@@ -57,6 +57,7 @@ final class Bed {
   final List<ModelSwitch> machines = new ArrayList<>();
   final Map<String, SimHost> hosts = new LinkedHashMap<>();
   final Map<String, MapPost> posts = new LinkedHashMap<>();
+  final SimHost inputHost;
   final Installs installs;
 
   /** Of the first tier. */
@@ -93,9 +94,10 @@ final class Bed {
     world = new SimWorld(seed);
     tuning.putAll(extraTuning);
     ClusterFile file = file("logical", members("chassis", 2));
+    inputHost = world.host("input-0");
     installs =
         new Installs(
-            world.host("input-0").newLoop("confirm"),
+            inputHost.newLoop("confirm"),
             () -> new AppliedLog(CLUSTER, group(), List.copyOf(successions.values())),
             answer -> {
               if (leaderAnswers) {

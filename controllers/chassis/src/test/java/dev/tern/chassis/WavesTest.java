@@ -5,10 +5,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.log.AppliedLog;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.Pending;
 import dev.tern.confirm.tier.Release;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Loop;
 import dev.tern.node.map.Rollout;
 import java.util.List;
 import java.util.Map;
@@ -262,6 +266,11 @@ class WavesTest {
   @Test
   void anInputControllerKeepsTheRolloutThatAChassisNodePassesOn() {
     firstWave(2);
-    assertThat(bed.installs.releases.taken()).isEqualTo(inFirstWave);
+    bed.inputHost.kill();
+    Loop loop = bed.world.host("input-0").newLoop("confirm");
+    var restarted = new Installs(loop, () -> AppliedLog.NOTHING, _ -> {});
+    restarted.start(new Endpoint("input-0", 1002, false));
+    bed.until(() -> restarted.releases.taken() != null);
+    assertThat(restarted.releases.taken()).isEqualTo(inFirstWave);
   }
 }
