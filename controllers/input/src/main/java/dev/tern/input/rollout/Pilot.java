@@ -60,6 +60,9 @@ final class Pilot {
 
   private long earlierProof = NO_PROOF;
 
+  /** The last group that the new tier was seen to have installed while it was behind. */
+  private long furthest;
+
   /** Those of the wave that have been seen with the new rules. */
   private final Set<Integer> taken = new HashSet<>();
 
@@ -186,7 +189,10 @@ final class Pilot {
           ? Rollout.begin(rollout, scene.group(), old.rules(), old.rules())
           : null;
     } else if (fresh == null || !fresh.current()) {
-      return lasted(Spell.NEW_TIER_FAILED, TIER_LOST_NANOS)
+      // One that only trails is under load, which admission answers.
+      boolean movesOn = fresh != null && fresh.confirmed() > furthest;
+      furthest = fresh == null ? furthest : Math.max(furthest, fresh.confirmed());
+      return !movesOn && lasted(Spell.NEW_TIER_FAILED, TIER_LOST_NANOS)
           ? rollout.stop("no replica of some shard of the new tier is at work")
           : null;
     }

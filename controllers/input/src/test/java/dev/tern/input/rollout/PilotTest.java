@@ -456,6 +456,16 @@ class PilotTest {
   }
 
   @Test
+  void oneThatOnlyTrailsKeepsThem() {
+    run(5 * SETTLE);
+    for (int second = 0; second < 20; second++) {
+      deafAfter = group++;
+      run(1);
+    }
+    assertThat(onNewRules()).isEqualTo(60);
+  }
+
+  @Test
   void oneSwitchThatOnlyTheOldTierReachesTakesAllWavesBack() {
     run(2 * SETTLE - 1);
     stranded.add(19);
