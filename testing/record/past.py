@@ -107,6 +107,13 @@ def unrestored(then: dict, now: dict, loose: tuple[str, ...]) -> list:
     ]
 
 
+def is_as_strict(earlier: dict, later: dict) -> bool:
+    limits = later.get("limits") or {}
+    return (not earlier.get("locked") or bool(later.get("locked"))) and all(
+        rate in limits and limits[rate] <= most for rate, most in (earlier.get("limits") or {}).items()
+    )
+
+
 def judge_reverts(judge: "Judge") -> None:
     sends: dict[str, list[dict]] = {}
     for line in judge.by["revert"]:
@@ -127,18 +134,37 @@ def judge_reverts(judge: "Judge") -> None:
         told = any("not_restored" in line["answer"] for line in tries if line["status"] == 200)
         moves = first["who"] == "operator" and not told and all(line["status"] == 200 for line in tries)
         wrong = unrestored(then, after, RESTRAINTS + CHOSEN + HIDDEN * (not moves))
+        # What cannot come back beside a locked port, or beside ports that stay where they are, is named.
+        held = first["who"] != "operator" or any(it.get("locked") for it in before.values())
+        answers = [line["answer"] for line in tries if line["status"] == 200]
+        named = {key_of(it) for answer in answers for it in answer.get("not_restored", ())}
+        wrong = [name for name in wrong if name not in named and (answers or not held)]
+        # Only such a port can get another guest, or that guest's restraints.
+        deletes = any(at < r < revision for r in judge.deleted["port", tenant])
+        replaced = {
+            name
+            for name in then.keys() & before.keys()
+            if name[0] == "port"
+            and (deletes or ANY in (ids := (then[name]["iface_id"], before[name]["iface_id"])) or ids[0] != ids[1])
+        }
         judge.check("a revert leaves the tenant as it was", not wrong, key, revision, at, wrong[:3])
         lifted = [
             name
             for name, it in before.items()
             if (it.get("locked") and (name not in after or after[name]["enabled"] and not it["enabled"]))
-            or (name in after and any(it.get(k) != after[name].get(k) for k in RESTRAINTS))
+            or (
+                name in after
+                and any(it.get(k) != after[name].get(k) for k in RESTRAINTS)
+                and not (name in replaced and is_as_strict(it, after[name]))
+            )
         ]
         judge.check("a revert lifts no lock, limit or quota", not lifted, key, lifted[:3])
         if first["who"] != "operator":
             placed = [
                 (name, field)
                 for name in before.keys() & after.keys()
+                # A later port that is only a name gives way to the guest that the tenant deleted.
+                if not (deletes and name in replaced and not before[name].get("switch") and not before[name].get("locked"))
                 for field in PLACEMENT
                 if ANY not in (pair := (before[name].get(field), after[name].get(field))) and pair[0] != pair[1]
             ]
