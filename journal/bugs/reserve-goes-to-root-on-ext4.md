@@ -18,6 +18,8 @@ Status: fixed
 **Fix.** On a tight disk a small file, or a start's copy of the last segment, is written into one of the `Blanks`, and the file that it replaces becomes the blank.
 The spare segment outlasts a restart, and is begun before an append would make the last one grow. The status's advice counts what is owed to root's share.
 
-**What is left.** No snapshot can be written meanwhile, so the log stops after the spare: 8 to 16 MB. The manual says so.
+A tester then showed that a deposed leader gave a segment's blocks away when it cut its log. On a tight disk the tail is now zeroed in place.
 
-**Test.** `Ext4DiskTest.revocationsAndRestartsGoOnThoughRootHasTakenEveryBlock`.
+**What is left.** No snapshot can be written meanwhile, so the log stops after the spare: 8 to 16 MB. The manual says so. A cut that drops a whole segment, just after one was begun, still gives its blocks away.
+
+**Test.** `Ext4DiskTest.revocationsAndRestartsGoOnThoughRootHasTakenEveryBlock`, and `DataFolderTest.onAFullDiskACutKeepsTheSegmentsBlocks`.

@@ -173,9 +173,25 @@ final class Segment implements Closeable {
     synchronized (this) {
       offsets.size((int) (index - firstIndex) + 1);
     }
-    allocated = bytes();
-    writer.truncate(bytes());
+    if (Reserve.isTight(path, allocated)) {
+      zeroFrom(bytes());
+    } else {
+      allocated = bytes();
+      writer.truncate(bytes());
+    }
     writer.force(true);
+  }
+
+  /**
+   * Blocks that are freed on a full disk may never come back. A crash in this leaves any tail, as
+   * one in an append does, and the mark is no later than its start by then.
+   */
+  private void zeroFrom(long start) throws IOException {
+    for (long at = start, end = writer.size(); at < end; ) {
+      long from = at;
+      int length = (int) Math.min(end - at, Durable.PIECE_BYTES);
+      at += Reserve.using(path, () -> writer.write(ByteBuffer.allocate(length), from));
+    }
   }
 
   @Override

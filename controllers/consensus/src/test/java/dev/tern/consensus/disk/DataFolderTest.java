@@ -3,6 +3,7 @@ package dev.tern.consensus.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
@@ -285,6 +286,29 @@ class DataFolderTest {
     }
     try (var folder = open(false)) {
       assertThat(folder.forgetful()).isFalse();
+    }
+  }
+
+  @Test
+  void onAFullDiskACutKeepsTheSegmentsBlocks() throws Exception {
+    assumeTrue(
+        Shell.succeeds(root, "mkdir small && mount -t tmpfs -o size=256k tmpfs small"),
+        "needs root");
+    data = root.resolve("small/data");
+    try {
+      try (var folder = new DataFolder(data, member, false, 16 << 10)) {
+        folder.saveVote(2, "b");
+        folder.append(List.of(entry(1, 1), entry(1, 2), entry(1, 3), entry(1, 4)));
+        folder.dropAfter(1);
+        folder.append(List.of(entry(2, 2)));
+      }
+      assertThat(segments().getLast()).hasSize(16 << 10);
+      try (var folder = new DataFolder(data, member, false, 16 << 10)) {
+        assertThat(folder.promises().log()).isEqualTo(new LogEnd(2, 2));
+      }
+      assertThat(setAside()).isEmpty();
+    } finally {
+      Shell.run(root, "umount -l small");
     }
   }
 
