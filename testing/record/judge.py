@@ -16,6 +16,16 @@ from rollout import judge_rollout
 from upgrade import judge_upgrade
 
 
+def tries_a_new_tier(change: dict) -> bool:
+    """In a quiet rollout Tern saves a patch of one switch that has no field, and alters nothing."""
+    shapes = [{**op, "name": ""} for op in change["ops"]]
+    return (
+        shapes == [{"op": "patch", "kind": "switch", "name": ""}]
+        and change["caller"] == "operator:(tern)"
+        and change.get("unchanged") is True
+    )
+
+
 class Judge:
     def __init__(self, lines, logs):
         self.by, self.logs = defaultdict(list), logs
@@ -75,7 +85,9 @@ class Judge:
             if not mark:
                 self.check(
                     "each change is somebody's",
-                    revision == 1 or {"migrated_from", "down_switches", "found_down"} & set(change["ops"][0]),
+                    revision == 1
+                    or {"migrated_from", "down_switches", "found_down"} & set(change["ops"][0])
+                    or tries_a_new_tier(change),
                     change,
                 )
                 continue
