@@ -68,6 +68,7 @@ final class KnownFaults {
         && !back.translated()
         && back.stations.getFirst().kind() == Station.Kind.UNFILTERED
         && back.at.equals(back.entry.switchName())
+        && !back.cameFrom.isEmpty()
         && back.view().mtu(back.tenant, back.cameFrom) < back.view().mtu(back.tenant, back.network)
         && !packet.memory.serverHolds()
         && !packet.memory.sure(0)
