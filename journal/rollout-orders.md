@@ -37,3 +37,4 @@ At level 8, the rollout's calls get a 503 until most input controllers run this 
 
 `tools/upgrade-test` now also turns an upgrade from 0.8.0 back under load, and then finishes it. Its first run failed in the checker, which took any table of the old rules after a takeover for wrong.
 The checker knows only this release's rules. So `--turned-back` names the seconds of the way back, and from a bundle in those until the next takeover a switch is judged as before the upgrade: by order and delay. The run from 0.7.0 does not use it.
+On a machine with six runnable threads for each core, the upgrade from 0.7.0 took 100 s, and so outlasted its load. No promise was broken. That load now runs for 160 s, and the way back's for 200 s.
