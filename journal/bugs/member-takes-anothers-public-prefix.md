@@ -6,8 +6,9 @@ Status: fixed
 
 **How it showed.** A member made its own network external by RBAC, gave it another project's public /64, and made it private again. When the owner let go of the prefix for a moment, the member's guest got its calls.
 
-**Cause.** Only the request that made a subnet was asked where its prefix came from, and not on an external network. The translation never asked.
+**Cause.** Only the request that made a subnet was asked where its prefix came from, and not on an external network. Nothing asked when the network turned private.
 
-**Fix.** The question is part of `ipv6.check`, which both the requests and the translation use. So the network cannot turn private, and such a prefix that exists already is left out and reported.
+**Fix.** That request is asked too. `neutron-tern check` lists such a prefix that exists already.
+The first fix asked in the translation, so as to leave those out. A tester of it then shared a pool with fewer projects, and running guests lost their IPv6.
 
-**Test.** `test_leftovers.test_a_network_that_was_external_keeps_no_public_prefix`.
+**Test.** `test_leftovers.test_a_network_that_was_external_keeps_no_public_prefix`, and the pool that is shared with fewer.

@@ -10,7 +10,7 @@ from networking_tern.client import Refused, Unavailable
 from networking_tern.db import marks, snapshot
 from networking_tern.sync import sweep
 from networking_tern.sync.comparison import Pair
-from networking_tern.takeover import announcements, obstacles
+from networking_tern.takeover import announcements, obstacles, way_back
 
 
 def _add_commands(commands: Any) -> None:
@@ -19,7 +19,7 @@ def _add_commands(commands: Any) -> None:
     repair.add_argument('--delete', action='store_true', help='Also delete what Neutron no longer has, however much.')
     commands.add_parser('check', help='List what would not work on Tern, while another backend still serves. '
                                       'Exits with 1 if there is any.')
-    commands.add_parser('ovn-diff', help='On the way back, list what OVN has yet to learn. Exits with 1 if any.')
+    commands.add_parser('ovn-diff', help='On the way back, list what OVN would get wrong. Exits with 1 if any.')
     announce = commands.add_parser('announcements', help="Print the frames that tell guests their routers' new MAC, "
                                                          'for tern-attach --announce.')
     announce.add_argument('--to', choices=['tern', 'ovn'], required=True, help='The backend that takes over.')
@@ -45,14 +45,11 @@ def _check(_: Any) -> int:
 
 
 def _compare_with_ovn(_: Any) -> int:
-    """By OVN's own record of the revision that it has of each resource."""
     with snapshot.transaction() as db:
-        behind = db.query(
-            'SELECT o.resource_type, o.resource_uuid FROM ovn_revision_numbers o LEFT JOIN standardattributes s '
-            'ON s.id = o.standard_attr_id WHERE NOT o.revision_number <=> s.revision_number ORDER BY 1, 2')
-    for kind, name in behind:
-        print(f'{kind} {name}: OVN has an older state')
-    return 1 if behind else 0
+        found = list(way_back.differences(db))
+    for line in found:
+        print(line)
+    return 1 if found else 0
 
 
 def _announce(command: Any) -> int:

@@ -31,6 +31,8 @@ def check_use(db: Snapshot, network_id: str) -> None:
             'routers and floating IPs need no sharing')
     require(not external or not any(port.device_owner in constants.ROUTER_INTERFACE_OWNERS
                                     for port in db.rows('ports', network_id=network_id)), routers.NO_INTERFACE_OUTSIDE)
+    for subnet in ipv6.subnets(db, network_id):  # It may have been external until now.
+        ipv6.check_origin(db, subnet)
     if (shared or not external) and segments.physical(db, network_id):
         require(all(row.port_security_enabled for row in db.rows('networksecuritybindings', network_id=network_id)),
                 ports.NO_PORT_SECURITY)
@@ -86,6 +88,9 @@ def _check_resource(db: Snapshot, key: Key) -> None:
         for holder in db.column('SELECT port_id FROM ipallocations WHERE ip_address = :ip AND subnet_id = :subnet',
                                 ip=fields['gateway_ip'], subnet=key.name):
             ports.port(db, holder)
+    elif key.kind == model.SUBNET:
+        for subnet in db.rows('subnets', id=key.name):
+            ipv6.check_origin(db, subnet)
     elif key.kind == model.NETWORK and not segments.is_for_guests(db, key.name):
         owners = db.query('SELECT DISTINCT device_owner FROM ports WHERE network_id = :name', name=key.name)
         require(segments.physical(db, key.name) or not any(map(ports.is_guests, owners)),

@@ -46,8 +46,6 @@ def in_use(db: Snapshot, network_id: str) -> Row:
 def check(db: Snapshot, row: Row) -> None:
     """Raises Unsupported for a subnet that guests cannot have."""
     _check_network(db, row)
-    if not segments.is_external(db, row.network_id):
-        _check_origin(db, row)
     cidr = addresses.prefix(row.cidr)
     require(cidr.prefixlen == 64, f'the prefix of {cidr} must be /64')
     require(row.gateway_ip in (None, str(cidr[0]), str(cidr[1])), f'its gateway must be {cidr[0]} or {cidr[1]}')
@@ -64,10 +62,14 @@ def check(db: Snapshot, row: Row) -> None:
                 "a network's IPv4 and IPv6 subnets must have the same router")
 
 
-def _check_origin(db: Snapshot, row: Row) -> None:
-    """Anybody may name any range, and could thus take a public one from its owner. Only operators share with all."""
+def check_origin(db: Snapshot, row: Row) -> None:
+    """Anybody may name any range, and could thus take a public one from its owner. Only operators share with all.
+
+    Only requests are judged so, since an operator may later share the pool with fewer.
+    """
     cidr = addresses.prefix(row.cidr)
-    if any(map(cidr.overlaps, map(addresses.prefix, config.pools6()))):
+    if not segments.is_external(db, row.network_id) and any(
+            map(cidr.overlaps, map(addresses.prefix, config.pools6()))):
         require(any(grant.target_project == '*' for grant in db.rows('subnetpoolrbacs', object_id=row.subnetpool_id)),
                 f'{cidr} is routed outside, so it must come from a shared subnet pool')
 

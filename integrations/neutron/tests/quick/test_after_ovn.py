@@ -1,7 +1,7 @@
 """What OVN leaves in Neutron's database, or needs from it. tests.ovn has the real thing."""
 from tests.cloud import database
 from tests.cloud.api import ip_of
-from tests.cloud.processes import until
+from tests.cloud.processes import NEUTRON, until
 from tests.cloud.stack import CloudTest
 
 
@@ -46,7 +46,19 @@ class AfterOvnTest(CloudTest):
         ovn_learns()
         self.project.update('port', port, admin_state_up=False)
         done = self.neutron.command('ovn-diff')
-        self.assertEqual((1, f"ports {port['id']}: OVN has an older state\n"), (done.returncode, done.stdout))
+        self.assertEqual(1, done.returncode)
+        self.assertIn(f"ports {port['id']}: OVN has an older state\n", done.stdout)
         ovn_learns()
-        done = self.neutron.command('ovn-diff')
-        self.assertEqual((0, ''), (done.returncode, done.stdout))
+        self.assertNotIn(port['id'], self.neutron.command('ovn-diff').stdout)
+
+    def test_the_way_back_waits_too_for_what_ovn_ignores(self):
+        project = self.project
+        port = project.port(project.subnet())
+        self.addCleanup(project.delete, 'port', port)
+        project.update('network', {'id': port['network_id']}, admin_state_up=False)
+        rule = project.allow(project.group(), remote_address_group_id=project.create('address_group')['id'])
+        self.addCleanup(project.delete, 'security_group_rule', rule)
+        found = self.neutron.command('ovn-diff').stdout
+        self.assertIn(f"port {port['id']}: OVN ignores", found)
+        if NEUTRON == 21:
+            self.assertIn(f"rule {rule['id']}: OVN would allow every address", found)

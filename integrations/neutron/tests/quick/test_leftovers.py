@@ -21,6 +21,19 @@ class LeftoverTest(CloudTest):
             self.project.update('network', network, **{'router:external': False})
         self.project.delete('network', network)
 
+    def test_a_prefix_stays_when_its_pool_is_shared_with_fewer(self):
+        project = self.project
+        pool = project.create('subnetpool', name='few', prefixes=['2001:db8:100:f0::/60'], default_prefixlen=64)
+        grant = project.create('rbac_policy', object_type='subnetpool', object_id=pool['id'],
+                               action='access_as_shared', target_tenant='*')
+        four = project.subnet()
+        six = project.subnet6(four, subnetpool_id=pool['id'])
+        project.delete('rbac_policy', grant)
+        project.update('network', {'id': four['network_id']}, admin_state_up=False)
+        self.assert_in_step()
+        self.assertEqual(six['cidr'], self.tern.get(project, 'subnets', four)['cidr6'])
+        project.delete('network', {'id': four['network_id']})
+
     def test_two_projects_trade_their_vlans_while_tern_is_away(self):
         red, blue = self.project, Project()
         networks = {project: rack.network(project, vlan) for project, vlan in ((red, 121), (blue, 122))}
