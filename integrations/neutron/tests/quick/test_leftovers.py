@@ -28,6 +28,8 @@ class LeftoverTest(CloudTest):
                                action='access_as_shared', target_tenant='*')
         four = project.subnet()
         six = project.subnet6(four, subnetpool_id=pool['id'])
+        project.create('rbac_policy', object_type='subnetpool', object_id=pool['id'],
+                       action='access_as_shared', target_tenant=project.id)
         project.delete('rbac_policy', grant)
         project.update('network', {'id': four['network_id']}, admin_state_up=False)
         self.assert_in_step()
