@@ -16,6 +16,7 @@ import dev.tern.config.field.Limits;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Avoided;
 import dev.tern.daemon.ExitCode;
 import dev.tern.node.Json;
 import dev.tern.node.http.RepeatedKey;
@@ -264,7 +265,7 @@ final class FileChange {
                     ? parts.withWhatItNeeds(from, to)
                     : revisions.followedIn(parts.ops().subList(from, to)));
         int later = change.dryRun ? parts.ops().size() : to;
-        answers.add(send(parts.avoidingLater(part, later), key.toString()));
+        answers.add(sendAvoiding(parts, part, later, key.toString()));
         revisions.saved(answers.getLast().path("resources"));
         from = to;
       } catch (RefusedException refused) {
@@ -285,6 +286,29 @@ final class FileChange {
       }
     }
     leaveNotes(PartNotes.NONE, null);
+  }
+
+  /**
+   * A cluster below level 10 cannot be told of a segment's addresses, and no part can hold any
+   * number of them. The order of the parts must then do alone. Neither refusal has used the key.
+   */
+  private JsonNode sendAvoiding(Parts parts, List<ObjectNode> part, int later, String key) {
+    List<ObjectNode> plain = parts.avoidingLater(part, later, false);
+    List<ObjectNode> whole;
+    try {
+      whole = parts.avoidingLater(part, later, true);
+    } catch (IllegalStateException _) {
+      whole = plain;
+    }
+    try {
+      return send(whole, key);
+    } catch (RefusedException refused) {
+      if (whole.equals(plain)
+          || !refused.problem().path("field").asString("").startsWith(Avoided.MEMBER)) {
+        throw refused;
+      }
+      return send(plain, key);
+    }
   }
 
   /** Takes the place of what an earlier command left. A failure here must not hide the outcome. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -85,9 +86,15 @@ public final class Parts {
     return ops;
   }
 
-  /** The part, told not to allocate what the operations from this place on name. */
-  public List<ObjectNode> avoidingLater(List<ObjectNode> part, int from) {
-    return new LaterValues(ops.subList(from, ops.size()), segments).avoidedIn(part);
+  /**
+   * The part, told not to allocate what the operations from this place on name.
+   *
+   * @param onSegments whether that includes provider networks, which needs feature level 10
+   */
+  public List<ObjectNode> avoidingLater(List<ObjectNode> part, int from, boolean onSegments) {
+    return new LaterValues(
+            ops.subList(from, ops.size()), onSegments ? segments : new SegmentAddresses(List.of()))
+        .avoidedIn(part);
   }
 
   /** Throws if some operations must go together, and no change can hold them. */
@@ -171,6 +178,8 @@ public final class Parts {
     int from = ops.size();
     Set<ResourceName> foremost = withReferents(shared.namingPrefixes(), written);
     names.stream().filter(foremost::contains).forEach(add);
+    Set<ResourceName> hindmost = allocatingOnSegments(written);
+    names.stream().filter(together::contains).filter(name -> !hindmost.contains(name)).forEach(add);
     names.stream().filter(together::contains).forEach(add);
     if (ops.size() > from && fitOnePart(ops.subList(from, ops.size()))) {
       amid.set(from + 1, ops.size());
@@ -192,6 +201,22 @@ public final class Parts {
                 .thenComparing(ResourceName::kind)
                 .reversed())
         .forEach(name -> addTogether(stretch.getOrDefault(name, List.of())));
+  }
+
+  /** The provider networks' ports that leave their address out, and what refers to them. */
+  private Set<ResourceName> allocatingOnSegments(Map<ResourceName, List<ObjectNode>> written) {
+    Predicate<ResourceName> allocates =
+        name ->
+            name.kind() == Kind.PORT
+                && written.containsKey(name)
+                && segments.isOnSegment(name)
+                && leavesOut(written, name, "ip");
+    return written.keySet().stream()
+        .filter(
+            name ->
+                allocates.test(name)
+                    || opsOn(List.of(name), written).flatMap(Parts::referents).anyMatch(allocates))
+        .collect(Collectors.toSet());
   }
 
   private static Set<String> owners(Set<ResourceName> names) {

@@ -61,6 +61,11 @@ final class SegmentAddresses {
         .toList();
   }
 
+  /** The same, or a pair that is a range. */
+  static boolean namesAny(ObjectNode op) {
+    return !namedBy(op).isEmpty() || !op.path("allowed_address_pairs").isEmpty();
+  }
+
   /** Whether an operation on a port may have it allocated an address. */
   static boolean leavesOut(ObjectNode op) {
     return !op.hasNonNull("ip") && (op.has("ip") || op.hasNonNull("subnet"));

@@ -30,7 +30,7 @@ final class SharedValues {
     written.forEach(
         (name, ops) -> {
           if (segments.mayBeOnSegment(name)) {
-            if (ops.stream().anyMatch(op -> !SegmentAddresses.namedBy(op).isEmpty())) {
+            if (ops.stream().anyMatch(SegmentAddresses::namesAny)) {
               named.computeIfAbsent(Pool.OUTSIDE_ADDRESSES, _ -> new HashSet<>()).add(name);
             }
             if (name.kind() == Kind.PORT && give(ops, "subnet") && !give(ops, "ip")) {

@@ -155,6 +155,35 @@ class PartsTest {
     assertThat(cluster.machine().count(Kind.PORT)).isEqualTo(16);
   }
 
+  /** With no help from {@code avoid}, which has no ranges, and no addresses below level 10. */
+  @Test
+  void theOrderAloneKeepsASegmentsPortsClearOfLaterRangesAndAddresses() {
+    for (String tenant : List.of("alpha", "omega")) {
+      put(Kind.NETWORK, tenant, "n").put("external_network", "x");
+      put(Kind.SUBNET, tenant, "s").put("network", "n");
+      put(Kind.PORT, tenant, "any").put("subnet", "s");
+    }
+    IntStream.range(0, 25_000).forEach(i -> put(Kind.NETWORK, "alpha", "n" + i));
+    put(Kind.PORT, "omega", "balancer")
+        .put("subnet", "s")
+        .putArray("allowed_address_pairs")
+        .addObject()
+        .put("ip", "192.0.2.136/29");
+    split();
+    assertThat(last(Kind.PORT, "allowed_address_pairs")).isEqualTo(first(Kind.PORT, "ip"));
+
+    put(Kind.PORT, "alpha", "ahead").put("subnet", "s").put("switch", "hv").put("ofport", 7);
+    put(Kind.PORT, "omega", "bound").put("subnet", "s").put("switch", "hv");
+    IntStream.range(0, 25_000)
+        .forEach(
+            i ->
+                put(Kind.PORT, "omega", "p" + i)
+                    .put("subnet", "s")
+                    .put("ip", Addresses.ip(0x6440_0001 + i)));
+    split();
+    assertThat(last(Kind.PORT, "ip")).isLessThanOrEqualTo(first(Kind.PORT, "ip"));
+  }
+
   @Test
   void portsOfNetworksThatAreSavedAlreadyMayBeOnASegment() {
     IntStream.range(0, 25_000).forEach(i -> put(Kind.PORT, "alpha", "p" + i).put("subnet", "s"));

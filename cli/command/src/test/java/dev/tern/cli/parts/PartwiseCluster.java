@@ -33,7 +33,7 @@ record PartwiseCluster(ConfigMachine machine) {
     var parts = new Parts(ops);
     for (int from = 0, to; from < ops.size(); from = to) {
       to = parts.end(from, mostInAPart);
-      var part = parts.avoidingLater(parts.ops().subList(from, to), to);
+      var part = parts.avoidingLater(parts.ops().subList(from, to), to, true);
       assertThat(submit(caller, part))
           .as("from %s", part.getFirst())
           .isInstanceOf(Result.Accepted.class);
