@@ -313,6 +313,7 @@ class SegmentOwnersTest {
     driver.accept(
         "put port bolt/b {subnet: 'lan', ip: '192.0.2.9'}",
         "patch subnet bolt/lan {router: 'r', gateway_ip: '192.0.2.10'}");
+    driver.accept("patch external_network first {vlan: 300}");
     driver.settle();
     driver.accept("put port bolt/c {subnet: 'lan'}");
   }

@@ -185,12 +185,8 @@ final class OutsideAddressAllocator {
   /** See {@link Written#routerOnSegment}. */
   OutsideAddress ofRouter(Writing it, ExternalNetwork network, Range range, int ip) {
     OutsideAddress old = OutsideAddress.of(it.continued());
-    boolean had =
-        old != null
-            && old.ip() == ip
-            && old.network() == network.key()
-            && old.label().equals(network.label())
-            && old.vlan() == network.vlan();
+    boolean kept = old != null && old.ip() == ip && old.network() == network.key();
+    boolean had = old != null && kept && old.segment() == network.segment();
     if (!had) {
       checkPassing(
           network,
@@ -198,7 +194,7 @@ final class OutsideAddressAllocator {
           Addresses.ip(ip),
           it.tenant(),
           SubnetSchema.GATEWAY_IP,
-          vouches(it.gives(SubnetSchema.GATEWAY_IP)));
+          vouches(kept || it.gives(SubnetSchema.GATEWAY_IP)));
       checkGuests(network, IpAddress.v4(ip), it.tenant(), SubnetSchema.GATEWAY_IP);
     }
     return outsideAddress(network, range, ip, place(it, network, had ? old : null));

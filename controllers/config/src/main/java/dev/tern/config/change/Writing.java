@@ -166,7 +166,14 @@ record Writing(Resolver resolver, Draft draft, int tenant, long revision) implem
     if (ip.isV6()) {
       addresses.checkGuests(segment, ip, tenant, field);
     } else {
-      addresses.checkReleased(segment, ip.toInt(), tenant, field, addresses.vouches(gives(field)));
+      // An operator who gives the network another VLAN speaks for the addresses that go along.
+      boolean kept =
+          continued() instanceof Port old
+              && old.ip() == ip.toInt()
+              && old.segment() != null
+              && old.segment().externalNetwork() == segment.key();
+      addresses.checkReleased(
+          segment, ip.toInt(), tenant, field, addresses.vouches(kept || gives(field)));
     }
   }
 
