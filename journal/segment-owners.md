@@ -65,3 +65,7 @@ A failover pays about 10 µs more for each address. It is now noted twice: by it
 ## Wrong guesses
 
 The first build took no carried address for an operator's word. A router whose external network is declared again keeps its address on the same segment, and `HeldRangesTest` showed that this must pass after a restore.
+The same mistake stayed in for ports: after a restore an operator could not give a network its later VLAN again, so the adoption put its guests back on the old one. A tester of the fix found that.
+
+That tester also found that Neutron goes on allocating within a pair's range, so another project's router was refused for good. On an external network the driver now sends only the range's reserved addresses.
+Letting any address that an operator names lie in a range was the other way. But under Neutron every address is named, so a range would have had no owner at all.

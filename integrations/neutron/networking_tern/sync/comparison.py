@@ -107,7 +107,7 @@ def _pair(db: Snapshot, key: Key, belongs: bool, held: Fields | None) -> Pair:
     if pair.stray and key.kind in scope.COPIED and not scope.is_gone(db, key):
         pair.while_used = _translated(db, key, held).wanted or {}
     if key.kind == model.PORT and pair.wanted:  # Not in the translation, where a request would lock the whole subnet.
-        pair.listed_pairs = pair.wanted['allowed_address_pairs']
+        pair.listed_pairs = pair_ranges.listed(db, pair.wanted)
         pair.wanted['allowed_address_pairs'] = pair.listed_pairs + pair_ranges.implied(db, key.name, pair.wanted)
     if pair.wanted and held and held.get('description') == segments.PRIVATE:  # It may have become external.
         pair.wanted = {'tenants': None, 'description': None, **pair.wanted}

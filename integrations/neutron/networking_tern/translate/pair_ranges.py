@@ -4,15 +4,41 @@ Without broadcast, only a single address draws packets, and no range does. So a 
 in its ranges that its own project has reserved, by an unbound port with no device.
 """
 import functools
+import ipaddress
 from typing import Iterable
 
 from networking_tern.db import virtual_ips
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported
-from networking_tern.translate import addresses, ports
+from networking_tern.translate import addresses, ports, segments
 
 # Ports that may send for their whole subnet can forward what nobody claims to each other. Three would multiply it.
 _MOST_FORWARDERS = 2
+
+
+def listed(db: Snapshot, port: Fields) -> list[Fields]:
+    """The pairs of a translated port, but for the ranges in which Neutron may give other projects their addresses.
+
+    Tern would keep all of such a range for this port's tenant. The port still gets what its project has reserved there.
+    """
+    pairs: list[Fields] = port['allowed_address_pairs']
+    if not any('/' in pair['ip'] for pair in pairs):
+        return pairs
+    network = db.row('subnets', id=port['subnet']).network_id
+    if not segments.is_external(db, network):
+        return pairs
+    pools = db.query('SELECT p.first_ip, p.last_ip, s.cidr FROM ipallocationpools p '
+                     'JOIN subnets s ON s.id = p.subnet_id WHERE s.network_id = :network AND s.ip_version = 4',
+                     network=network)
+    return [pair for pair in pairs if '/' not in pair['ip'] or not any(_takes_of(pair['ip'], pool) for pool in pools)]
+
+
+def _takes_of(text: str, pool: Row) -> bool:
+    """A range over the whole subnet takes no address."""
+    part = addresses.prefix(text)
+    return (_meet(text, pool.cidr) and part.prefixlen > addresses.prefix(pool.cidr).prefixlen
+            and int(part[0]) <= int(ipaddress.ip_address(pool.last_ip))
+            and int(part[-1]) >= int(ipaddress.ip_address(pool.first_ip)))
 
 
 def implied(db: Snapshot, name: str, port: Fields) -> list[Fields]:

@@ -1,10 +1,11 @@
 """Ports without port security, broadcast, and addresses that guests announce."""
+import unittest
 from unittest import mock
 
 from networking_tern.client import Refused
 from networking_tern.db import marks, snapshot
 from networking_tern.sync import delivery
-from tests.cloud.api import ip_of
+from tests.cloud.api import Project, ip_of
 from tests.cloud.machines import Guest
 from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest, await_delivery, with_room
@@ -39,6 +40,15 @@ class EthernetTest(CloudTest):
             self.routed.await_answer(SPARE)
             guest.run('ip', 'address', 'delete', SPARE + '/32', 'dev', 'eth0')
             self.routed.await_silence(SPARE)
+
+    @unittest.expectedFailure  # journal/bugs/range-claims-another-projects-virtual-ip.md
+    def test_a_range_cannot_claim_another_projects_virtual_ip(self):
+        Project().port(self.subnet, fixed_ips=[{'ip_address': SPARE}])
+        guest = Guest(self.project, self.subnet, 'hv-0', security_groups=[self.open_group()],
+                      allowed_address_pairs=[{'ip_address': '10.0.0.192/26'}])
+        guest.run('ip', 'address', 'add', SPARE, 'dev', 'eth0')
+        self.routed.await_answer(guest.ip)
+        self.assertFalse(any(self.routed.pings(SPARE) for _ in range(15)))
 
     def test_more_than_sixteen_ports_list_one_address_of_each_family(self):
         six = self.project.subnet6(subnet := self.project.subnet('10.0.2.0/24'), cidr='fd00::/64')

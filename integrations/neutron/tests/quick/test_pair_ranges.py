@@ -51,6 +51,18 @@ class PairRangeTest(CloudTest):
         self.assert_shared_by()
         self.assert_shared_by(self.listing('0.0.0.0/0'))
 
+    def test_on_an_external_network_a_range_takes_nothing_of_the_pool_but_what_is_reserved(self):
+        network = rack.network(self.project, 3901, **{'router:external': True})
+        subnet = self.project.create('subnet', network_id=network['id'], ip_version=4, cidr='198.51.100.0/24',
+                                     allocation_pools=[{'start': '198.51.100.10', 'end': '198.51.100.99'}])
+        self.project.port(subnet, fixed_ips=[{'ip_address': '198.51.100.10'}])
+        ranges = '198.51.100.0/25', '198.51.100.192/26'
+        port = self.project.port(subnet, fixed_ips=[{'ip_address': '198.51.100.150'}],
+                                 allowed_address_pairs=[{'ip_address': each} for each in ranges])
+        await_delivery()
+        self.assertCountEqual([{'ip': '198.51.100.10'}, {'ip': '198.51.100.192/26'}],
+                              self.tern.get(self.project, 'ports', port)['allowed_address_pairs'])
+
     def test_ports_that_only_list_a_range_get_no_marks_however_many_they_are(self):
         listers = [self.listing('10.0.0.192/28') for _ in range(3)]
         await_delivery()
