@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Announces each port of a provider network that comes up here, so that physical switches learn
@@ -30,9 +31,10 @@ final class ProviderAnnouncer {
 
   private final Outbox out;
   private final Map<Way, Calls> due = new HashMap<>();
-  private List<SettledPort> ports = List.of();
-  private List<EncodedRule> map = List.of();
-  private Set<Way> up = Set.of();
+  // Each is null until the tables have been read.
+  private @Nullable List<SettledPort> ports;
+  private @Nullable List<EncodedRule> map;
+  private @Nullable Set<Way> up;
 
   ProviderAnnouncer(Outbox out) {
     this.out = out;
@@ -57,8 +59,13 @@ final class ProviderAnnouncer {
   }
 
   private void look(long now) {
-    Set<Way> before = up;
-    up = ports.isEmpty() ? Set.of() : ways();
+    if (ports == null || map == null) {
+      return;
+    }
+    Set<Way> found = ports.isEmpty() ? Set.of() : ways(ports, map);
+    // What is up at first is no news, and on a switch that is cut off it may have moved away.
+    Set<Way> before = up == null ? found : up;
+    up = found;
     due.keySet().retainAll(up);
     up.stream()
         .filter(way -> !before.contains(way))
@@ -66,7 +73,7 @@ final class ProviderAnnouncer {
     tick(now);
   }
 
-  private Set<Way> ways() {
+  private static Set<Way> ways(List<SettledPort> ports, List<EncodedRule> map) {
     // A VLAN's mark has these bits of its uplink's.
     Map<Long, Entry> entries =
         map.stream()
