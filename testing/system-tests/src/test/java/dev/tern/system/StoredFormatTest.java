@@ -353,12 +353,14 @@ class StoredFormatTest {
     Path answers = stored.resolve("answers.json");
     for (JsonNode earlier :
         Files.exists(answers) ? Json.MAPPER.readTree(answers) : List.<JsonNode>of()) {
+      String path = earlier.path("path").asString("/v1/changes");
       JsonNode again =
           client
-              .send("POST", "/v1/changes", earlier.path("body"), earlier.path("key").asString())
+              .send("POST", path, earlier.path("body"), earlier.path("key").asString())
               .orThrow()
               .json();
       assertThat(again.path("group")).isEqualTo(earlier.path("group"));
+      assertThat(again.path("not_restored")).isEqualTo(earlier.path("not_restored"));
     }
   }
 
