@@ -52,7 +52,8 @@ COMMANDS = [
     Job("audit", Needs(UNTIMED, 16, disk=True), command=("tools/black-box-tests", "audit")),
     Job("upgrade", Needs(UNTIMED, 6, disk=True, online=True), command=("tools/black-box-tests", "upgrade")),
     Job("way-back", Needs(UNTIMED, 6, disk=True, online=True), command=("tools/black-box-tests", "way-back")),
-    Job("neutron", Needs(UNTIMED, 6, disk=True), command=("integrations/neutron/test", "quick")),
+    *(Job(f"neutron-{half}", Needs(UNTIMED, 6, disk=True), command=("integrations/neutron/test", f"quick-{half}"))
+      for half in (1, 2)),
     Job("release", Needs(UNTIMED, 6, disk=True), command=("tools/release-test",)),
 ]
 FAULTS_OF_THE_GATE = Job("system.ControllerFaultTest", Needs(TIMED, 8, disk=True), "testing/system-tests",
