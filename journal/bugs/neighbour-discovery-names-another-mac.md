@@ -11,4 +11,4 @@ Status: open
 **Fix.** In part. The two rules that send these frames write the port's MAC into the option. To match it would have taken a second rule for each, since the option may be missing, and a port's count of rules is part of a tenant's limits.
 A tester then showed that Open vSwitch rewrites only the first link-layer option. A guest that puts the other kind first still names any MAC. A match finds the option anywhere, so that is the fix left to try.
 
-**Test.** `ProviderNetworkTest.aGuestsNeighbourDiscoveryNamesOnlyItsOwnMac` has the plain case. The one that is left has no test.
+**Test.** `ProviderNetworkTest.aGuestsNeighbourDiscoveryNamesOnlyItsOwnMac` has the plain case. `soDoesOneWithTheOtherKindOfOptionFirst` is expected to fail.

@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried. An open port's own address could be asked for, as announced ones are. Until then, give the port the new MAC too.
 
-**Test.** That scenario fails `tests.nova.test_tempest`, which CI does not run. It is not marked as expected to fail.
+**Test.** `EthernetTest.anOpenPortsGuestIsAnsweredAfterItHasChangedItsMac` is expected to fail. That scenario fails `tests.nova.test_tempest`, which CI does not run. It is not marked so.

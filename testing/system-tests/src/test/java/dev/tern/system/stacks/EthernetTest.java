@@ -6,6 +6,8 @@ import static dev.tern.system.stacks.Rules.in;
 import static dev.tern.system.stacks.Rules.six;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
@@ -86,6 +88,16 @@ class EthernetTest {
     assertCarries(open.device(), SPARE6, routed.device(), routed.port().ip6());
     assertCarries(open.device(), Outside.ROUTER, Outside.MACHINE, Outside.FAR);
     assertThat(open.pingIntrudes("10.0.1.3")).as("its neighbours' groups apply").isFalse();
+  }
+
+  @Test
+  @KnownBug("open-port-with-a-new-mac-gets-no-answers")
+  void anOpenPortsGuestIsAnsweredAfterItHasChangedItsMac() {
+    Vm guest = open("guest", "10.0.1.3", "hv-0");
+    site.vm("red", "peer", "10.0.1.5", "hv-1", ALL);
+    assertThat(guest.pings("10.0.1.5", 56)).isTrue();
+    guest.run("ip link set eth0 address " + OTHER_MAC);
+    KnownBugs.demand(() -> assertThat(guest.pings("10.0.1.5", 56)).isTrue());
   }
 
   @Test

@@ -539,6 +539,22 @@ class ProviderNetworkTest {
   }
 
   @Test
+  @KnownBug("neighbour-discovery-names-another-mac")
+  void soDoesOneWithTheOtherKindOfOptionFirst() {
+    provide("flat", null);
+    site.install(ipv6("red"));
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-1");
+    String mac = vm.port().mac();
+    String foreign = "024200000007";
+    String options = "0201" + mac.replace(":", "") + "0101" + foreign;
+    byte[] frame =
+        Frames6.toGroup(mac, vm.port().ip6(), "ff02::1:ff00:1")
+            .plain(Frames6.ICMP, "8700SSSS00000000" + Frames6.hex(NEAR6) + options);
+    var heard = sent(vm, HexFormat.of().formatHex(frame));
+    KnownBugs.demand(() -> assertThat(heard).noneMatch(each -> each.endsWith(foreign)));
+  }
+
+  @Test
   void aPortReachesAnothersPairOutsideTheSubnet() {
     provide("lab", 100);
     Vm holder = site.vm("red", "holder", "10.0.1.2", "hv-1", ALL_IN);
