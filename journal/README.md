@@ -81,6 +81,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [clearing-fields](clearing-fields.md) | A list of fields to clear, since generated clients cannot be trusted with null |
 | [what-the-user-wrote](what-the-user-wrote.md) | Blanks in files, puts that keep the switch, running guests, labels, and generated clients |
 | [revert](revert.md) | Reading the past, and putting a tenant back |
+| [shared-past](shared-past.md) | Sharing the past among tenants |
 | [audit-trail](audit-trail.md) | Who changed what; a token that a retry gets again; second events |
 | [true-answers](true-answers.md) | The status in an outage, pending switches, fresh rules, and the event feed in a rolling restart |
 
@@ -176,6 +177,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [base-rules](base-rules.md) | A switch holds a feature's base rules only while it uses the feature |
 | [hand-over](hand-over.md) | Agents copy a migrating guest's tracked connections by netlink, and why the guesses stay |
 | [cached-flows](cached-flows.md) | No cached flows for each outside address or source port; fewer look-ups; the race with traffic; a floating IP with no tracker |
+| [exact-flows](exact-flows.md) | Giving up wide cached flows on older user-space switches |
 
 ## Guests' features
 
@@ -185,6 +187,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [external-networks](external-networks.md) | Tenants as references, further ranges that change no other rule, and addresses listed in runs |
 | [floods](floods.md) | Broadcast, ports with no anti-spoofing, and addresses that guests announce |
 | [provider-networks](provider-networks.md) | A mark for each VLAN, rules that are each port's own, and what is left |
+| [segment-owners](segment-owners.md) | One owner for a segment, and for each address on it |
 | [ipv6](ipv6.md) | An IPv4 address as the alias of an IPv6 one; twins of the base rules; Packet Too Big |
 | [ipv6-guests](ipv6-guests.md) | One address by SLAAC and DHCPv6; advertisements after a change; two subnets of Neutron as one |
 | [balancers](balancers.md) | Drawing a member by rules; pins that answers make; the two limits that stay |
@@ -218,6 +221,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [feature-level](feature-level.md) | One feature level, and new fields beside an old release |
 | [changing-the-rules](changing-the-rules.md) | A second tier takes each switch over, marked so that the first leaves it |
 | [waves](waves.md) | The log says which release each switch is to have, and either tier takes it by the same swap |
+| [rollout-orders](rollout-orders.md) | Who may say that a tier is gone, and where the order is kept |
 | [old-releases](old-releases.md) | What served only running old releases, what stayed for their data, and a name for each feature |
 | [certificates](certificates.md) | Certificates of former nodes, and their end |
 
@@ -262,6 +266,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [figures-0.6.0](figures-0.6.0.md) | The runs of 0.6.0 |
 | [figures-0.7.0](figures-0.7.0.md) | The runs of 0.5.0 to 0.7.0 that other entries cite |
 | [figures-0.8.0](figures-0.8.0.md) | The runs of 0.8.0, beside 0.7.0, the first version, the floor and OVN |
+| [checks-0.9.0](checks-0.9.0.md) | What the fixes of 0.9.0 cost, what has tried them, and what has not |
 | [final-checks](final-checks.md) | The checks of 0.5.0 after its last fix, with those that failed or were not run |
 | [final-checks-0.7.0](final-checks-0.7.0.md) | The same for 0.7.0, and the testers' leads that were tried |
 | [promises](promises.md) | Every promise of the design and the manual, each with an id |

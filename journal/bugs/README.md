@@ -10,10 +10,11 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [appliance-is-nudged-for-a-contested-call](appliance-is-nudged-for-a-contested-call.md): After a failover, an appliance that has got its caller's address is nudged about a contested connection
 - [atomic-fragment-is-lost-at-a-balancer](atomic-fragment-is-lost-at-a-balancer.md): On the user-space datapath, a whole IPv6 datagram with a fragment header is lost at a balancer
 - [call-through-a-migrating-appliance-is-contested](call-through-a-migrating-appliance-is-contested.md): A TCP connection that is opened through a migrating appliance needs the rules of both directions
-- [deferred-change-is-refused-late](deferred-change-is-refused-late.md): In an overload, a few refusals take up to 4.5 s
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
 - [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can refuse some for over 10 s
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
+- [default-group-fails-between-vlans](default-group-fails-between-vlans.md): Members of one group cannot reach each other across a physical router
+- [deferred-change-is-refused-late](deferred-change-is-refused-late.md): In an overload, a few refusals take up to 4.5 s
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [emptied-cache-loses-a-ping-in-a-flood](emptied-cache-loses-a-ping-in-a-flood.md): On the kernel datapath, a flood can cost another tenant a packet if the cache is emptied by hand
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
@@ -30,35 +31,35 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
 - [measured-fragments-teach-no-unfiltered-server](measured-fragments-teach-no-unfiltered-server.md): An unfiltered server's answers wait, if fragments picked its connection up on the way to a narrower network
 - [missed-return-of-a-member-needs-a-restart](missed-return-of-a-member-needs-a-restart.md): A lower controller that missed a member's return needs a restart to follow it
-- [migrations-end-too-slowly](migrations-end-too-slowly.md): The cluster ends at most 200 live migrations a second
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
+- [neighbour-discovery-names-another-mac](neighbour-discovery-names-another-mac.md): A provider guest's neighbour discovery can name another MAC
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
 - [networkmanager-loses-ipv6-at-each-advertisement](networkmanager-loses-ipv6-at-each-advertisement.md): A guest with NetworkManager loses IPv6 for a second or two each minute
-- [new-syn-is-refused-by-a-contested-entry](new-syn-is-refused-by-a-contested-entry.md): A new SYN can be refused by the contested entry of an older connection
 - [open-port-with-a-new-mac-gets-no-answers](open-port-with-a-new-mac-gets-no-answers.md): An open port whose guest changes its MAC gets no answers at its own address
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
 - [options-behind-fragment-header-are-lost](options-behind-fragment-header-are-lost.md): On the user-space datapath, a filtered port loses IPv6 datagrams that have destination options behind their fragment header
 - [peers-forget-when-a-pairs-holders-change](peers-forget-when-a-pairs-holders-change.md): When a pair's holders change, its idle flows do not survive a migration
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
 - [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): IPv4 packets of protocol 58 pass no gateway, and their fragments no group
+- [provider-flow-dies-with-unrelated-rule](provider-flow-dies-with-unrelated-rule.md): A provider guest's own UDP flow dies with an unrelated ingress rule
 - [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
+- [racing-revocations-give-back](racing-revocations-give-back.md): With full disks, the later of two racing revocations can give access back
+- [range-claims-another-projects-virtual-ip](range-claims-another-projects-virtual-ip.md): A pair's range can claim another project's virtual IP
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
-- [restarted-member-knows-no-rollout](restarted-member-knows-no-rollout.md): In an upgrade from 0.7.0, a restarted input controller denies a halted rollout
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
+- [senders-groups-drop-a-fragmented-flood](senders-groups-drop-a-fragmented-flood.md): A sender's groups make a fragmented flood vanish on every switch
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
 - [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
 - [stale-pin-refuses-the-next-member](stale-pin-refuses-the-next-member.md): A removed member's pin refuses the next member's answer, if that one's switch has forgotten the flow
 - [standby-writes-over-a-put-back-table](standby-writes-over-a-put-back-table.md): A standby that is behind can write an older group over a table that was put back by hand, when its twin dies
 - [starved-cores-pass-the-bound](starved-cores-pass-the-bound.md): On cores that other work fills, a change can take over 10 s
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
-- [two-local-commands-lose-an-update](two-local-commands-lose-an-update.md): A local cluster forgets the nodes that were added while `tern chaos` held a fault
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unfiltered-member-loses-largest-udp](unfiltered-member-loses-largest-udp.md): On the user-space datapath, an unfiltered member of a balancer loses its own datagrams of over 32 fragments
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
-- [unproven-echo-reply-contests-a-ping](unproven-echo-reply-contests-a-ping.md): An echo reply that nobody vouches for makes a running ping need an ingress rule
 - [unwitnessed-restart-needs-a-controller](unwitnessed-restart-needs-a-controller.md): After an `ovs-ctl restart` that no agent saw, guests wait for a controller
 - [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
 - [virtual-ip-in-a-crowded-range-is-dark](virtual-ip-in-a-crowded-range-is-dark.md): Under Neutron, a virtual IP in a pair's range can still get no packets
@@ -73,11 +74,13 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 ## Fixed
 
 - [a-rule-never-reads-back](a-rule-never-reads-back.md): A base rule read back as another, so every real switch's table was repaired at each audit
+- [abandoned-tries-block-large-changes](abandoned-tries-block-large-changes.md): Abandoned tries kept every large change out of an idle cluster
 - [abridged-answer-fills-the-room](abridged-answer-fills-the-room.md): After one answer that was too long to keep, a tenant's keyed changes got 429s
 - [absent-shard-fills-heap](absent-shard-fills-heap.md): With both chassis controllers of a shard down, released numbers filled the input controllers' heaps
 - [absent-shard-holds-everyones-waits](absent-shard-holds-everyones-waits.md): While one chassis shard had no controller, every tenant's wait ran to its timeout
 - [absent-token-file-unbinds-guest](absent-token-file-unbinds-guest.md): A binding failed for good while the token's file was being replaced
 - [added-node-is-no-witness](added-node-is-no-witness.md): Old disks ignore the receipts of a node that was added since
+- [added-nodes-take-a-shard-dark](added-nodes-take-a-shard-dark.md): Both places of a shard went to new nodes that reached no switch
 - [adopt-fails-on-older-backup](adopt-fails-on-older-backup.md): After the restore of an older release's backup, `tern adopt --all` failed with a 404
 - [adopt-from-passes-over-third-cluster](adopt-from-passes-over-third-cluster.md): `adopt --all --from` exited with 0 though a switch held a third cluster's rules
 - [adopt-from-skips-deleted-switch](adopt-from-skips-deleted-switch.md): `tern adopt --all --from` skipped deleted switches, and a dry run did not count them
@@ -107,6 +110,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [blank-file-is-pruned](blank-file-is-pruned.md): `--prune` deleted what a blank file had described
 - [blank-tenants-opens-network](blank-tenants-opens-network.md): A blank `tenants:` opened a private external network to every tenant
 - [brief-silence-gives-504](brief-silence-gives-504.md): A member that heard no peer for 100 ms gave up its changes
+- [broadcast-stalls-all-tenants](broadcast-stalls-all-tenants.md): One tenant with broadcast stopped all installs for up to a minute
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
 - [bursts-of-checks-down-sound-members](bursts-of-checks-down-sound-members.md): Near its limit of checks, a hypervisor saves sound members as down
 - [busy-replica-reports-old-status](busy-replica-reports-old-status.md): A busy chassis controller went on saying that it served switches that it had handed back
@@ -118,6 +122,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [certs-passes-void-certificate](certs-passes-void-certificate.md): `tern certs` said that a node had its certificate, though that was void
 - [change-of-members-hides-the-loss](change-of-members-hides-the-loss.md): A change of members at a lost entry's index hides the loss
 - [check-fails-after-forced-recovery](check-fails-after-forced-recovery.md): `tern check` and `tern load` failed after any recovery
+- [check-misses-lost-ipv6](check-misses-lost-ipv6.md): The check before the move from OVN missed IPv6 that would end
 - [check-misses-unrecorded-history](check-misses-unrecorded-history.md): `tern check` reported broken promises after two recoveries with nothing recorded between them
 - [checker-excuses-any-refusal](checker-excuses-any-refusal.md): The checker started a change's 10 s again at any 429 or 503
 - [chunked-retry-outlives-its-key](chunked-retry-outlives-its-key.md): A chunked or long retry could outlive its key, and was applied again
@@ -127,6 +132,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [clock-behind-repeats-history](clock-behind-repeats-history.md): With the clock five minutes behind, a second recovery repeated the lost history's numbers
 - [cold-copies-hide-the-loss](cold-copies-hide-the-loss.md): Old copies of disks that run on before a witness is in reach can hide their loss for good
 - [cold-senders-cost-a-second-load](cold-senders-cost-a-second-load.md): A logical replica that started before the input controllers loaded twice
+- [command-overrides-its-deadline](command-overrides-its-deadline.md): A command that was frozen saved its change twice
 - [command-succeeds-in-vain](command-succeeds-in-vain.md): `tern adopt NAME --from`, and an `apply` that went on, exited with 0 in vain
 - [commands-list-nothing-for-an-abridged-answer](commands-list-nothing-for-an-abridged-answer.md): `apply` and `drain` list no resources if the answer has none
 - [confirmed-release-waits-for-dead-switch](confirmed-release-waits-for-dead-switch.md): A release that a switch had confirmed waited for good if that switch then died
@@ -137,11 +143,14 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [copy-that-grows-hides-the-loss](copy-that-grows-hides-the-loss.md): An old copy whose members are changed before a witness is in reach can hide its loss
 - [crash-loop-is-never-replaced](crash-loop-is-never-replaced.md): A node that crashes in a loop keeps its shards
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
+- [crashing-tier-halts-no-upgrade](crashing-tier-halts-no-upgrade.md): Beside 0.7.0, a new tier that died did not halt the waves
 - [crossed-announcements-leave-no-owner](crossed-announcements-leave-no-owner.md): Two announcements at once left a shared address with no owner
 - [cut-driver-hides-dead-agent](cut-driver-hides-dead-agent.md): An input controller that did not hear a switch's driver showed none of that switch's trouble
 - [cut-fragments-count-twice](cut-fragments-count-twice.md): A fragment that was cut for an unfiltered port was counted whole and in pieces
+- [cut-off-gateway-darkens-provider-guests](cut-off-gateway-darkens-provider-guests.md): A cut-off gateway hides the addresses that it lost from its provider guests
 - [cut-off-gateway-serves-a-lost-prefix](cut-off-gateway-serves-a-lost-prefix.md): After a restore, a cut-off gateway went on serving an IPv6 prefix that another tenant had
 - [cut-off-gateway-serves-moved-addresses](cut-off-gateway-serves-moved-addresses.md): A gateway that was cut off from the controllers went on serving addresses that had moved
+- [cut-off-leader-skips-all-waves](cut-off-leader-skips-all-waves.md): One cut line gave every switch the new rules at once
 - [cut-off-member-holds-a-wait-too-long](cut-off-member-holds-a-wait-too-long.md): A member that was cut off held a wait for 9 s, and not for 5
 - [cut-off-member-holds-its-waits](cut-off-member-holds-its-waits.md): An input controller that is cut off holds its waiting clients until their timeout
 - [cut-off-member-says-port-is-down](cut-off-member-says-port-is-down.md): A cut-off or paused member ended `wait=up` with `up: false`, also for a revoked token
@@ -153,8 +162,10 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [damaged-part-is-linked-into-later-snapshots](damaged-part-is-linked-into-later-snapshots.md): A damaged part of a snapshot is linked into later snapshots
 - [damaged-sole-member-goes-back](damaged-sole-member-goes-back.md): A sole member serves a log that was cut at damage
 - [database-reset-stops-delivery](database-reset-stops-delivery.md): After a reset of the database's machine, no change reached Tern
+- [dead-forwarding-is-not-in-error](dead-forwarding-is-not-in-error.md): Under Neutron, some dead port forwardings were not in ERROR
 - [dead-gateway-never-replaced](dead-gateway-never-replaced.md): A dead gateway was never replaced if its tenants were large
 - [dead-hypervisor-stops-outside-addresses](dead-hypervisor-stops-outside-addresses.md): After an upgrade from 0.4.0, one dead hypervisor stopped every allocation of an outside address
+- [dead-members-step-comes-back](dead-members-step-comes-back.md): A step that a member had filed as it died undid a later halt, or the end of the rollout
 - [dead-names-delay-a-sound-switch](dead-names-delay-a-sound-switch.md): Dead switches' names kept a sound switch empty
 - [dead-new-logical-layer-reads-as-installing](dead-new-logical-layer-reads-as-installing.md): In mid-upgrade, the status missed a dead new logical layer until a change was late
 - [dead-new-tier-pages-nobody](dead-new-tier-pages-nobody.md): In the middle of an upgrade, a dead shard of the new tier paged nobody
@@ -163,6 +174,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [deaf-input-silences-alerts](deaf-input-silences-alerts.md): One input controller that heard no chassis controller silenced the alerts on switches
 - [deaf-leader-keeps-dead-gateway](deaf-leader-keeps-dead-gateway.md): A dead gateway was never replaced while the leader heard no chassis controller
 - [deaf-member-speaks-of-installs](deaf-member-speaks-of-installs.md): A member that heard no chassis controller called a lost change installed, and withheld second events
+- [deaf-tier-gets-every-switch](deaf-tier-gets-every-switch.md): A new tier that could install nothing passed every wave
 - [death-in-a-replacement-stops-elections](death-in-a-replacement-stops-elections.md): The leader's death in the middle of a replacement stops all changes
 - [decomposed-name-is-not-found](decomposed-name-is-not-found.md): A name was written, and not found at the same URL
 - [deferred-change-misses-its-verdict](deferred-change-misses-its-verdict.md): At a controller that was behind, deferred changes got no turn, and were refused after 4.1 s
@@ -170,6 +182,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [delete-ignores-revision](delete-ignores-revision.md): A delete ignored a stale `revision`
 - [deleted-address-groups-rule-stays](deleted-address-groups-rule-stays.md): A rule that went with its address group stayed in Tern
 - [deleted-floating-ip-keeps-forwarding](deleted-floating-ip-keeps-forwarding.md): A deleted floating IP went on forwarding, and took the next project's callers
+- [deleted-router-keeps-its-address](deleted-router-keeps-its-address.md): Under Neutron, a deleted router could keep its outside address
 - [deleted-switch-blocks-adopt](deleted-switch-blocks-adopt.md): A deleted switch in a backup made `tern adopt --all` adopt nothing, and was never emptied
 - [detached-subnet-stays-routed](detached-subnet-stays-routed.md): With a full quota of routers, a detached subnet stayed on its router
 - [diff-hides-icmp-type](diff-hides-icmp-type.md): `--diff` hid that an ICMP rule was widened
@@ -177,6 +190,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [diff-hides-rule-family](diff-hides-rule-family.md): `--diff` and `get` printed an IPv6 rule as the IPv4 one
 - [diff-refuses-large-export](diff-refuses-large-export.md): `apply --diff` refused a large export that `apply` then saved
 - [disabled-external-network-keeps-forwarding](disabled-external-network-keeps-forwarding.md): An external network or a floating IP's port kept forwarding with `admin_state_up=false`
+- [disabled-vlan-network-is-still-routed](disabled-vlan-network-is-still-routed.md): Under Neutron, a disabled VLAN network was still routed
 - [disabling-file-drops-sparing](disabling-file-drops-sparing.md): A file that disabled one running port could cut off others with no `--force`
 - [distant-probe-never-redials](distant-probe-never-redials.md): With TLS and distant zones, a short cut ended healing for good
 - [dns-answers-are-lost-or-wrong](dns-answers-are-lost-or-wrong.md): Three kinds of DNS answer are lost or wrong
@@ -191,12 +205,14 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [dry-run-recounts-a-switch](dry-run-recounts-a-switch.md): A dry run that deleted a switch and put it again counted all its base rules twice
 - [dry-run-shows-balancers-to-compute-token](dry-run-shows-balancers-to-compute-token.md): A compute token could read any tenant's balancers
 - [dual-stack-balancer-is-undercounted](dual-stack-balancer-is-undercounted.md): The limits counted too few rules for a balancer with IPv6
+- [duties-fail-in-silence](duties-fail-in-silence.md): A duty that failed said nothing, and one that hung stopped for good
 - [early-adopt-reports-success](early-adopt-reports-success.md): `adopt --all --wait` exited with 0, having adopted nothing
 - [early-end-of-migration-needs-no-force](early-end-of-migration-needs-no-force.md): Ending a migration too early cut off a running guest, with no `--force`
 - [edit-deletes-a-spared-port](edit-deletes-a-spared-port.md): After a restore of Neutron, an operator's edit deleted a port that the comparison had spared
 - [edit-in-a-handover-goes-unreported](edit-in-a-handover-goes-unreported.md): After a handover, a chassis replica could be deaf to edits by hand on one switch
 - [edit-in-takeover-goes-unreported](edit-in-takeover-goes-unreported.md): An edit by hand during a takeover went unreported for 8.7 s
 - [edit-under-load-raises-no-alert](edit-under-load-raises-no-alert.md): Edits by hand were repaired with no alert and no line in the log
+- [either-tier-calls-a-change-installed](either-tier-calls-a-change-installed.md): In a rollout, the release that had nothing to write called a change installed
 - [emptied-switch-counts-as-installed-once-silent](emptied-switch-counts-as-installed-once-silent.md): A switch that was known to be empty counted as installed again once it fell silent
 - [empty-event-says-all-installed](empty-event-says-all-installed.md): A tenant's event said that everything was installed, while its own change was not
 - [ends-of-a-replacement-can-miss-each-other](ends-of-a-replacement-can-miss-each-other.md): A loss of power in a replacement still stopped the cluster if neither end's disk named the other
@@ -245,6 +261,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [fragments-lost-between-floating-ips](fragments-lost-between-floating-ips.md): Large datagrams between two addresses of one gateway were lost if the external network had the smaller MTU
 - [fragments-lost-for-guest-on-gateway](fragments-lost-for-guest-on-gateway.md): A guest on its gateway got no fragmented datagram from outside
 - [fragments-open-closed-ports](fragments-open-closed-ports.md): Fragmented UDP passed between two ports that let nothing in
+- [fragments-reach-udp-port-68](fragments-reach-udp-port-68.md): A port with anti-spoofing reaches UDP port 68 in fragments
 - [free-ports-are-another-clusters](free-ports-are-another-clusters.md): `--base-port 0` chose ports of a running cluster
 - [full-answers-say-retry-in-a-second](full-answers-say-retry-in-a-second.md): The 429 for a full room of kept answers said to retry in a second, for ten minutes
 - [full-connection-table-stays-full](full-connection-table-stays-full.md): A guest that filled the connection table shut other tenants out for days
@@ -252,6 +269,8 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [full-disk-names-no-folder](full-disk-names-no-folder.md): A member that a full disk stops does not always name its folder
 - [full-disk-stops-a-copying-member](full-disk-stops-a-copying-member.md): An input controller exited if its disk filled while it copied a snapshot
 - [full-disk-stops-an-input-controller](full-disk-stops-an-input-controller.md): An input controller exited on a full disk, and could not start again
+- [full-disks-read-as-saving](full-disks-read-as-saving.md): `TernNotSaving` was silent while full disks refused every change
+- [full-disks-refuse-revocations](full-disks-refuse-revocations.md): With full disks, most revocations were refused, and some grants passed
 - [full-log-pipe-blocks-exit](full-log-pipe-blocks-exit.md): A controller that runs out of memory does not exit while nobody reads its output
 - [full-tenant-cannot-delete-by-file](full-tenant-cannot-delete-by-file.md): A tenant whose kept answers were full could not delete by file
 - [full-zone-leaves-shards-single](full-zone-leaves-shards-single.md): Shards stay single when one zone has one node left
@@ -259,6 +278,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [gateway-cuts-fragments-too-small](gateway-cuts-fragments-too-small.md): A gateway cut fragments too small to pass
 - [gateway-obeys-its-own-notice](gateway-obeys-its-own-notice.md): A gateway whose agent was down during a restore shut its own router
 - [gateway-takes-a-neighbours-reply-for-a-call](gateway-takes-a-neighbours-reply-for-a-call.md): A flow between two floating IPs that is first answered after a failover gets only that answer
+- [gateway-that-cannot-serve-a-vlan-is-kept](gateway-that-cannot-serve-a-vlan-is-kept.md): A gateway that cannot serve a VLAN keeps its tenants
 - [gateway-with-dead-uplink-is-not-replaced](gateway-with-dead-uplink-is-not-replaced.md): A gateway whose uplink had lost its link kept its tenants
 - [gateway-without-agent-takes-tenants-back](gateway-without-agent-takes-tenants-back.md): Tenants were moved back to a gateway that had no agent
 - [generated-client-closes-an-open-network](generated-client-closes-an-open-network.md): A generated Java client that writes an open network back closes it
@@ -266,21 +286,26 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [get-all-by-label-omits-tenant](get-all-by-label-omits-tenant.md): `get all -l` left out a tenant that had the label
 - [giant-tables-stay-unchecked](giant-tables-stay-unchecked.md): After a takeover, an edit to one of many giant tables was repaired late
 - [given-up-newcomer-stops-power-on](given-up-newcomer-stops-power-on.md): A newcomer that never joined stopped the cluster at a later loss of power
+- [given-up-tier-stays-in-the-file](given-up-tier-stays-in-the-file.md): After a release was given up, `tern certs` acted on the wrong tier
 - [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
+- [graceful-restart-seals-saved-rules](graceful-restart-seals-saved-rules.md): After `ovs-ctl restart`, guests always wait for a controller
 - [group-is-installed-before-its-repeat](group-is-installed-before-its-repeat.md): A group read as installed while a change in it did not
 - [group-is-read-without-barrier](group-is-read-without-barrier.md): A member with no majority told how a group stands from its old state
 - [growth-leaves-no-receipt](growth-leaves-no-receipt.md): A change of members leaves no receipt
 - [guarded-comparison-deletes](guarded-comparison-deletes.md): A comparison that said it deleted nothing deleted a router and a group
 - [guarded-port-can-serve-dhcp](guarded-port-can-serve-dhcp.md): A port with anti-spoofing can answer an open port's DHCP
+- [guests-arp-shuts-out-another-router](guests-arp-shuts-out-another-router.md): A guest's ARP replies shut another tenant's router out of the agent
 - [guests-benchmark-ends-its-record-early](guests-benchmark-ends-its-record-early.md): `tern bench --guests` failed its own check
 - [hairpin-from-service-port-goes-dark](hairpin-from-service-port-goes-dark.md): A member that called its UDP balancer from the service's port went dark
 - [half-cut-shard-gets-all-refused](half-cut-shard-gets-all-refused.md): A chassis shard whose only logical controller is cut off gets every tenant refused
 - [half-made-feeder-stays](half-made-feeder-stays.md): A feeder that an agent left half made stays for ever if the agent's files are lost
+- [halt-is-confirmed-but-waves-go-on](halt-is-confirmed-but-waves-go-on.md): A halt that no other member had heard got a 200
 - [healed-partition-darkens-shared-address](healed-partition-darkens-shared-address.md): A shared address went dark when its backup's partition healed
 - [heir-at-same-address-blocks-node-add](heir-at-same-address-blocks-node-add.md): An input controller at a removed one's address blocks every new node
 - [heir-drops-what-its-switches-missed](heir-drops-what-its-switches-missed.md): An heir that had loaded quickly read tables before it wrote them
 - [heir-never-follows-new-map](heir-never-follows-new-map.md): An heir keeps the map of a leader that it no longer hears
 - [heirs-fragmented-replies-never-arrive](heirs-fragmented-replies-never-arrive.md): Fragmented replies never arrived after a server's address passed to a new port
+- [held-addresses-are-misreported](held-addresses-are-misreported.md): `tern addresses` was wrong about a segment's held addresses
 - [hint-names-external-network](hint-names-external-network.md): A refusal told a tenant the name of an external network
 - [holder-waits-for-owners-silence](holder-waits-for-owners-silence.md): A guest that alone answered for a shared address stayed dark for 4 s after its switch had been away
 - [holder-waits-for-the-next-claim](holder-waits-for-the-next-claim.md): A guest that had answered for a shared address stayed dark until the owner's next claim
@@ -298,6 +323,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [interface-ids-with-one-mark](interface-ids-with-one-mark.md): Two ports could have interface ids that rules cannot tell apart
 - [internal-device-reads-as-up](internal-device-reads-as-up.md): An internal device that was set down read as up
 - [ipv6-errors-go-by-their-source](ipv6-errors-go-by-their-source.md): An IPv6 error for a server is not judged exactly as its connection
+- [ipv6-flood-depends-on-another-tenant](ipv6-flood-depends-on-another-tenant.md): An open port's IPv6 reaches another switch only if some tenant has IPv6 there
 - [ipv6-host-is-called-missing](ipv6-host-is-called-missing.md): Nothing worked on a management network with only IPv6
 - [ipv6-misses-failover-after-new-address](ipv6-misses-failover-after-new-address.md): IPv6 misses a failover that follows a router's new address
 - [kept-answer-ends-inputs](kept-answer-ends-inputs.md): One tenant's long answer, kept for its key, ends the input controllers
@@ -314,6 +340,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [large-gateway-ping-dropped-by-icmp-type](large-gateway-ping-dropped-by-icmp-type.md): A large ping to the gateway failed under a rule with an ICMP type
 - [large-group-stops-second-events](large-group-stops-second-events.md): A large group, or outages that overlapped, stopped second events
 - [large-packets-vanish-between-networks](large-packets-vanish-between-networks.md): Large packets vanish between a tenant's networks whose MTUs differ
+- [large-ping-ends-the-agent](large-ping-ends-the-agent.md): One large ping ends a gateway's agent
 - [last-live-node-is-drained](last-live-node-is-drained.md): The last live node gives its shards to a dead one
 - [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that lost the last 0.1 s of its log in a power loss did not count as damaged
 - [last-network-takes-quota-along](last-network-takes-quota-along.md): A project shed its quota by deleting its last network
@@ -324,6 +351,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [late-news-hides-switches-behind](late-news-hides-switches-behind.md): An input controller that had just learned of an old change omitted the switches that lacked it
 - [late-replica-strikes-out-a-replugged-port](late-replica-strikes-out-a-replugged-port.md): A chassis controller on a lossy line can take a port out for a moment just after it is plugged in again
 - [late-sharer-gets-owners-packets](late-sharer-gets-owners-packets.md): A port that joined a shared address got all of the owner's packets
+- [late-switch-is-never-upgraded](late-switch-is-never-upgraded.md): A switch that was away during an upgrade from 0.7.0 got no more changes
 - [late-try-outlives-its-key](late-try-outlives-its-key.md): A try that arrives after its key has expired saves its change again
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
 - [leader-with-hung-disk-goes-on-leading](leader-with-hung-disk-goes-on-leading.md): A leader whose disk hangs goes on leading a quiet cluster
@@ -343,9 +371,11 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [logical-histories-keep-more-than-they-count](logical-histories-keep-more-than-they-count.md): A tenant could run both logical replicas out of memory
 - [long-answers-end-an-input-controller](long-answers-end-an-input-controller.md): One dry run could run an input controller out of memory
 - [long-changes-kept-answer-precedes-its-receipt](long-changes-kept-answer-precedes-its-receipt.md): A long change's kept answer can precede its receipt
+- [long-labels-block-a-revert](long-labels-block-a-revert.md): A revert of 8,000 ports with long labels was too large, though its dry run passed
 - [long-lease-leaves-busybox-without-address](long-lease-leaves-busybox-without-address.md): A long lease leaves BusyBox's client with no address
 - [long-names-kill-inputs](long-names-kill-inputs.md): One change to a tenant with very long names ends the input controllers
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
+- [long-read-keeps-reverts-out](long-read-keeps-reverts-out.md): One tenant's read of the past kept other tenants' reverts out
 - [long-revocation-waits-for-room](long-revocation-waits-for-room.md): A tenant that has filled twice its room for kept answers cannot take a rule from a large group
 - [long-switch-name-fits-no-certificate](long-switch-name-fits-no-certificate.md): `tern certs` refused a long name of a switch with a library's words
 - [lossy-replica-sets-up-back](lossy-replica-sets-up-back.md): A chassis controller on a lossy line can set a port's `up` back for a moment
@@ -366,6 +396,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [member-hears-its-own-request](member-hears-its-own-request.md): A member got its own requests back from its balancer
 - [member-labels-stall-all-tenants](member-labels-stall-all-tenants.md): A burst of labels held all input controllers for 20 s
 - [member-misses-growth-to-four](member-misses-growth-to-four.md): A member that failed just as the cluster grew to four did not know the new one
+- [member-takes-anothers-public-prefix](member-takes-anothers-public-prefix.md): Under Neutron, a plain member could get another project's IPv6 traffic
 - [member-without-dates-repeats-second-events](member-without-dates-repeats-second-events.md): Past a full cursor, an input controller that has restarted tells second events again
 - [members-list-fails-with-own-token](members-list-fails-with-own-token.md): With an operator's own token, `tern members list` showed nobody once one member waited for proof
 - [members-set-gives-up-on-restarting-member](members-set-gives-up-on-restarting-member.md): `members set` failed if a member crashed meanwhile
@@ -377,18 +408,21 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [migrating-port-sends-without-any-group](migrating-port-sends-without-any-group.md): A migrating port with no group got data out
 - [migration-darkens-owner-with-a-rival](migration-darkens-owner-with-a-rival.md): After a partition, a migration darkened the holder of a shared address
 - [migration-to-gateway-loses-floating-traffic](migration-to-gateway-loses-floating-traffic.md): A migration to the gateway lost other guests' traffic to the floating IP
+- [migrations-end-too-slowly](migrations-end-too-slowly.md): The cluster ended at most 200 live migrations a second
 - [missed-change-has-every-table-read](missed-change-has-every-table-read.md): After all chassis controllers restarted beside a large tenant, other tenants' changes passed 10 s
 - [missed-prefix-stays-preferred](missed-prefix-stays-preferred.md): A prefix that changes while the agent is away stays preferred
 - [modest-payer-starves-after-ten-seconds](modest-payer-starves-after-ten-seconds.md): A modest tenant whose retries were 10 s old lost its turns to younger ones
 - [moved-gateway-strands-dhclient](moved-gateway-strands-dhclient.md): A new gateway cuts dhclient guests off for good
 - [moved-onto-old-address](moved-onto-old-address.md): Logical controllers never dialed a moved input controller whose old address another had used
 - [moved-owner-misses-shared-packets](moved-owner-misses-shared-packets.md): The owner of a shared address could miss packets just after it had moved
+- [moved-provider-guest-is-dark](moved-provider-guest-is-dark.md): A provider guest that is moved stays dark until it calls out
 - [moved-sole-input-is-never-heard](moved-sole-input-is-never-heard.md): After a sole input controller was replaced, saved changes never reached a switch
 - [muted-port-reads-as-up](muted-port-reads-as-up.md): A port whose interface was set to `no-forward` by hand read as up
 - [muted-uplink-forgotten-at-agent-restart](muted-uplink-forgotten-at-agent-restart.md): Tenants can return to a gateway whose uplink is set to `no-forward`
 - [muted-uplink-keeps-its-tenants](muted-uplink-keeps-its-tenants.md): A gateway whose uplink was set to `no-forward` by hand kept its tenants
 - [name-outgrows-its-limit](name-outgrows-its-limit.md): A name grew past its limit, and could then not be deleted or finish a migration
 - [names-with-one-hash-stop-a-member](names-with-one-hash-stop-a-member.md): Two tenants or switches whose names had one hash stopped an input controller
+- [namesake-lifts-restraints](namesake-lifts-restraints.md): A revert brought a guest back without its lock and limits, if a later port had the name
 - [narrow-leader-holds-up-changes](narrow-leader-holds-up-changes.md): Behind a long change, a leader with a narrow link held up all changes
 - [network-can-have-no-guest](network-can-have-no-guest.md): Neutron accepted networks on which no guest could boot
 - [network-status-is-stale](network-status-is-stale.md): A network's `ERROR` for a refused group did not follow its ports
@@ -398,11 +432,14 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [new-datapath-id-calls-revocation-installed](new-datapath-id-calls-revocation-installed.md): A revocation was called installed when its switch got a new datapath id
 - [new-domain-disables-ports](new-domain-disables-ports.md): A new `dns_domain` in Neutron disabled running ports that had a full `dns_name`
 - [new-field-breaks-stored-confirmations](new-field-breaks-stored-confirmations.md): An upgraded input controller ends on 0.6.0's file of confirmations
+- [new-history-jumps-by-the-clock](new-history-jumps-by-the-clock.md): A new history's numbers could be below lost ones
+- [new-member-retires-the-sound-tier](new-member-retires-the-sound-tier.md): A new input controller retired the tier that a rollout had gone back to
 - [new-node-gets-removed-nodes-key](new-node-gets-removed-nodes-key.md): A new node is certified with a lost machine's key
 - [new-port-inherits-nat-connections](new-port-inherits-nat-connections.md): A new port got a deleted port's traffic through a closed group
 - [new-port-inherits-pairs-connections](new-port-inherits-pairs-connections.md): A new port got a deleted port's replies from outside, if the address was a pair
 - [new-prefix-gives-an-address-away](new-prefix-gives-an-address-away.md): A new `cidr6` could give a port's chosen address to another port
 - [new-switch-after-restore-is-foreign](new-switch-after-restore-is-foreign.md): After a restore or a recovery, a switch that was registered later got no changes
+- [new-syn-is-refused-by-a-contested-entry](new-syn-is-refused-by-a-contested-entry.md): A new SYN can be refused by the contested entry of an older connection
 - [new-tenant-reads-former-names](new-tenant-reads-former-names.md): A tenant that is made again in one change reads the former one's names
 - [newer-disks-are-doubted](newer-disks-are-doubted.md): Putting the newer disks back stopped the cluster again, which the manual did not say
 - [next-hop-frozen-after-ovs-restart](next-hop-frozen-after-ovs-restart.md): After `ovs-ctl restart`, a gateway never followed its next hop's MAC
@@ -411,6 +448,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [next-instance-inherits-flows](next-instance-inherits-flows.md): A port that was given to another instance kept the former one's open flows
 - [no-failover-while-other-gateway-is-on-probation](no-failover-while-other-gateway-is-on-probation.md): A failover took ten seconds in a rolling restart of the gateways
 - [no-gateway-turns-dhcp-off](no-gateway-turns-dhcp-off.md): On a Neutron subnet with no gateway, Nova told guests not to use DHCP
+- [no-inodes-stop-the-cluster](no-inodes-stop-the-cluster.md): A disk with no free inode stopped the cluster, with no warning
 - [node-list-is-stale](node-list-is-stale.md): The list of nodes misses acknowledged changes
 - [node-lost-in-upgrade-stops-healing](node-lost-in-upgrade-stops-healing.md): One dead node holds up an upgrade, the healing and its own removal
 - [node-removed-in-mid-replacement-stays-valid](node-removed-in-mid-replacement-stays-valid.md): A node that is removed between `sign` and `retire` keeps a valid certificate
@@ -418,6 +456,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [null-guard-is-no-guard](null-guard-is-no-guard.md): A guard that was null or blank counted as no guard
 - [null-in-rule-allows-everyone](null-in-rule-allows-everyone.md): `remote_cidr: null` in the API opened a port to everyone
 - [null-names-a-tenant](null-names-a-tenant.md): `tenant: null` at the top of a file named a tenant called "null"
+- [old-agent-darkens-vlans-unseen](old-agent-darkens-vlans-unseen.md): An agent of 0.7.0 darkens its host's VLANs, and nothing says so
 - [old-backup-holds-every-outside-address](old-backup-holds-every-outside-address.md): After the restore of a busy 0.4.0 backup, no outside address can be given back before the adoption
 - [old-change-waits-for-strangers-switch](old-change-waits-for-strangers-switch.md): A wait for an old change was thought to hang on a dead switch that never carried its tenant
 - [old-copies-ignore-later-members](old-copies-ignore-later-members.md): Old copies from before a change of members ignore the receipts of the later members
@@ -445,6 +484,8 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [one-cut-link-stops-healing](one-cut-link-stops-healing.md): One cut link at the leader stops the healing
 - [one-frame-crashes-the-agent](one-frame-crashes-the-agent.md): One frame from any guest ended its hypervisor's agent
 - [one-request-holds-up-every-member](one-request-holds-up-every-member.md): One change within all limits froze every input controller, and again on replay
+- [one-resource-blocks-a-revert](one-resource-blocks-a-revert.md): A locked port, a provider network or a floating IP got a whole revert refused
+- [one-tenant-erases-everyones-past](one-tenant-erases-everyones-past.md): One tenant's changes ended every tenant's way back
 - [one-tenant-fills-a-small-room](one-tenant-fills-a-small-room.md): With a small heap, one tenant got all tenants' keyed changes refused
 - [open-connection-outlives-retired-authority](open-connection-outlives-retired-authority.md): An open connection under a retired authority kept the switch
 - [orphan-goes-to-stalled-node](orphan-goes-to-stalled-node.md): A shard with no replica goes to a stalled node
@@ -469,6 +510,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [pairs-fix-lost-answers](pairs-fix-lost-answers.md): The fix for heirs of a pair lost answers that 0.6.0 had carried
 - [parallel-edits-lose-a-node](parallel-edits-lose-a-node.md): Two `tern node` commands at once could lose an edit of the cluster file
 - [parts-clash-past-one-change](parts-clash-past-one-change.md): `apply --in-parts` could still give away an outside address or `ofport` that a later part names
+- [parts-give-away-a-segments-address](parts-give-away-a-segments-address.md): A part was allocated a segment's address that a later part named
 - [parts-give-away-named-prefix](parts-give-away-named-prefix.md): In parts, `cidr6: auto` took prefixes that a later part named
 - [parts-give-away-outside-address](parts-give-away-outside-address.md): `apply --in-parts` gave one tenant an outside address that a later part named
 - [parts-put-network-before-its-tenants](parts-put-network-before-its-tenants.md): A large export could not be applied if an external network listed `tenants`
@@ -482,6 +524,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [paused-server-blocks-other-projects](paused-server-blocks-other-projects.md): A Neutron server that hung within a request held up other projects' requests
 - [paused-switch-stalls-others](paused-switch-stalls-others.md): One paused switch got every other tenant refused for 7 s
 - [paused-witness-disowns-returned-member](paused-witness-disowns-returned-member.md): A witness that missed a member's return weakens its receipts
+- [ping-payload-is-read-as-openflow](ping-payload-is-read-as-openflow.md): The switch reads a guest's ping as OpenFlow from its agent
 - [pipelined-change-outlives-its-key](pipelined-change-outlives-its-key.md): A change that was pipelined behind long polls was applied again after its key had expired
 - [pipelined-change-refused-when-idle](pipelined-change-refused-when-idle.md): On an idle cluster, a change that was pipelined behind a wait got 429
 - [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard was heard, a dead guest's port read as up
@@ -489,12 +532,16 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [portless-answers-reach-another-guest](portless-answers-reach-another-guest.md): Through a router's address, a guest can get GRE or ESP that is meant for another
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
+- [power-loss-after-a-catch-up-ends-the-past](power-loss-after-a-catch-up-ends-the-past.md): A loss of power soon after a catch-up ended a member's whole past
 - [power-loss-empties-new-keys](power-loss-empties-new-keys.md): A loss of power empties the keys that `tern init` and `tern certs` have just written
 - [power-loss-in-a-replacement-stops-the-cluster](power-loss-in-a-replacement-stops-the-cluster.md): A loss of power in the middle of a replacement stopped the cluster, though all four machines returned
 - [prefix-is-dark-after-a-restore](prefix-is-dark-after-a-restore.md): After a restore, a prefix that passes to another gateway can be dark for half a minute
 - [prefix-waits-for-its-like](prefix-waits-for-its-like.md): A prefix that nobody had waited for the gateway of another external network
 - [printed-key-is-not-the-key](printed-key-is-not-the-key.md): The key that a command printed applied its change again when it was sent as a header
+- [priority-tagged-frames-are-dropped](priority-tagged-frames-are-dropped.md): An uplink drops frames that have only a priority tag
 - [proposal-at-a-stop-gets-no-outcome](proposal-at-a-stop-gets-no-outcome.md): A command that was proposed just as its member stopped got no outcome
+- [provider-pair-is-dark-to-own-network](provider-pair-is-dark-to-own-network.md): A provider port's single pair outside the subnet is dark to its own network
+- [provider-ports-stall-the-apply-thread](provider-ports-stall-the-apply-thread.md): With a zone down, one change of provider ports held the apply thread for over 10 s
 - [provider-routers-answers-are-not-counted](provider-routers-answers-are-not-counted.md): The limits counted two rules too few for a provider network's router
 - [proxys-answer-called-not-applied](proxys-answer-called-not-applied.md): A command said that nothing was applied, or that all was, on a proxy's word
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
@@ -513,8 +560,11 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [reachable-member-is-outvoted-by-a-rollback](reachable-member-is-outvoted-by-a-rollback.md): A machine that is rolled back with its memory can help to undo a change that a member in reach still has
 - [reached-on-a-cut-off-replicas-word](reached-on-a-cut-off-replicas-word.md): An input controller that hears only a cut-off chassis replica says reached too early
 - [reached-skips-busy-switch](reached-skips-busy-switch.md): `reached` left out a switch that was only busy
+- [read-far-back-takes-minutes](read-far-back-takes-minutes.md): A read far back in a busy cluster took over a minute
+- [read-of-the-past-fills-the-heap](read-of-the-past-fills-the-heap.md): One read of the past ran input controllers out of memory
 - [read-only-certificate-raises-an-alarm](read-only-certificate-raises-an-alarm.md): A certificate on a read-only mount raised a lasting alarm
 - [ready-leader-hides-outage](ready-leader-hides-outage.md): A leader stays ready while hung disks leave no majority that can save
+- [rebinding-unbinds-a-running-guest](rebinding-unbinds-a-running-guest.md): Under Neutron, a migration off a host with a dead uplink unbound the guest
 - [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
 - [rebooted-member-hides-doubt](rebooted-member-hides-doubt.md): A rebooted member said that it was catching up, while the log was in doubt
 - [rebooted-member-without-a-witness-is-outvoted](rebooted-member-without-a-witness-is-outvoted.md): A rebooted member that had a saved change, and reached no witness, was outvoted after 10 s
@@ -533,6 +583,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [refusal-comes-just-after-its-time](refusal-comes-just-after-its-time.md): Under overload, a 429 can come just after the stated time
 - [refusal-ends-in-a-reset](refusal-ends-in-a-reset.md): A refusal that closed its connection could end in a reset
 - [refused-addresses-are-let-in](refused-addresses-are-let-in.md): Most addresses of a refused `add_addresses` were let in
+- [refused-delete-empties-a-group](refused-delete-empties-a-group.md): Under Neutron, a group that Tern's ports still used was emptied, or kept revoked rules
 - [refused-external-network-is-active](refused-external-network-is-active.md): An external network that Tern refused stayed `ACTIVE`
 - [refused-group-blocks-revocation](refused-group-blocks-revocation.md): One project's oversized group kept another's revocation from Tern
 - [refused-packets-spend-the-allowance](refused-packets-spend-the-allowance.md): On the user-space datapath, SCTP that a port refuses can stop its allowed associations
@@ -540,6 +591,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [rejoined-port-never-stands-by](rejoined-port-never-stands-by.md): A former owner got a shared address's packets beside the new one, for good
 - [relay-ends-while-sender-lags](relay-ends-while-sender-lags.md): A sender that lagged for over a minute after a migration lost all its packets
 - [relay-spoils-http-answers](relay-spoils-http-answers.md): The metadata relay and health checks break small rules of HTTP
+- [released-agent-dies-for-names](released-agent-dies-for-names.md): The released agent ends when a tenant asks for names
 - [removal-revokes-nothing](removal-revokes-nothing.md): `tern node remove` revokes nothing if the cluster file already lacks the node
 - [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
 - [removed-machine-brings-an-old-one-in](removed-machine-brings-an-old-one-in.md): A removed member's machine brings a moved member's old one in
@@ -551,6 +603,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [removed-node-drives-switches](removed-node-drives-switches.md): Switches take a removed chassis controller's certificate
 - [removed-node-is-still-heard](removed-node-is-still-heard.md): Controllers take a removed node's certificate
 - [removed-nodes-take-the-cluster-back](removed-nodes-take-the-cluster-back.md): Removed nodes took the cluster back
+- [renewed-authority-still-raises-alarm](renewed-authority-still-raises-alarm.md): The warnings went on after the authority was renewed
 - [renewed-switch-still-called-expired](renewed-switch-still-called-expired.md): A switch whose certificate was renewed in time was called expired
 - [renewing-expired-certificates-stops-installs](renewing-expired-certificates-stops-installs.md): Renewing expired certificates by restarts stopped installs for 45 s
 - [repair-misses-operators-tenant](repair-misses-operators-tenant.md): `diff` and `repair` overlooked a tenant that an operator had made
@@ -572,9 +625,10 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [replies-through-appliance-dropped](replies-through-appliance-dropped.md): Replies through a one-port appliance were dropped
 - [reported-ipv6-name-does-not-resolve](reported-ipv6-name-does-not-resolve.md): The name that Neutron makes from a port's IPv6 address did not resolve
 - [reported-name-does-not-resolve](reported-name-does-not-resolve.md): The name in a port's `dns_assignment` did not resolve
-- [rerun-says-installed-unheard](rerun-says-installed-unheard.md): A repeated write said installed while its switch was not heard of, or had been registered again
 - [rerun-says-installed](rerun-says-installed.md): After exit 5, the same command said "installed", though the switch still had the pruned port
+- [rerun-says-installed-unheard](rerun-says-installed-unheard.md): A repeated write said installed while its switch was not heard of, or had been registered again
 - [rerun-with-nothing-to-send-succeeds-early](rerun-with-nothing-to-send-succeeds-early.md): After exit 5, a rerun that had nothing left to send exited with 0
+- [reserve-goes-to-root-on-ext4](reserve-goes-to-root-on-ext4.md): On default ext4, the reserve gave the shipped units nothing
 - [resize-check-misses-unreachable-switches](resize-check-misses-unreachable-switches.md): A resize's check passed though the new tier reached no switch
 - [resize-retires-the-tier-that-works](resize-retires-the-tier-that-works.md): `tern resize` retired the only tier that worked
 - [resize-status-says-not-installing](resize-status-says-not-installing.md): Late in every resize and upgrade, the status said that changes were not installed
@@ -586,10 +640,12 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
 - [restarted-input-reports-no-fatal-loss](restarted-input-reports-no-fatal-loss.md): A restarted input controller reports no fatal loss
 - [restarted-leader-forgets-that-it-resumed](restarted-leader-forgets-that-it-resumed.md): A leader that resumed from an image, took changes, and was then restarted could undo a change that a member in reach had
+- [restarted-member-knows-no-rollout](restarted-member-knows-no-rollout.md): In an upgrade from 0.7.0, a restarted input controller denied a halted rollout
 - [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
 - [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy
 - [restarts-put-healing-off](restarts-put-healing-off.md): A few general restarts put healing off for minutes
 - [resting-numbers-fill-heap](resting-numbers-fill-heap.md): Moves of many ports ran the input controllers of a healthy cluster out of memory
+- [restore-allocates-a-running-guests-address](restore-allocates-a-running-guests-address.md): After a restore, a provider port was allocated a running guest's address
 - [restore-drops-guard-of-running-guests](restore-drops-guard-of-running-guests.md): Between a restore and the adoption, running guests could be cut off without `--force`
 - [restore-forgets-changed-zone](restore-forgets-changed-zone.md): A restore forgets the zones that were set later
 - [restore-in-mid-upgrade-raises-level](restore-in-mid-upgrade-raises-level.md): A restore in the middle of an upgrade ended the older members for good
@@ -600,11 +656,14 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [resumed-upgrade-loses-the-old-tier](resumed-upgrade-loses-the-old-tier.md): After `tern up`, a local cluster's interrupted upgrade from 0.6.0 never ends
 - [retired-gateway-escapes-the-upgrade](retired-gateway-escapes-the-upgrade.md): An outside address passed to another tenant if its hung gateway was retired before the upgrade ended
 - [retried-answers-fill-heap](retried-answers-fill-heap.md): Clients that timed out and retried ran an input controller out of memory
+- [retried-revert-hides-its-shortfalls](retried-revert-hides-its-shortfalls.md): A retried revert did not name what it had not restored
 - [retry-after-upgrade-is-key-reused](retry-after-upgrade-is-key-reused.md): A retry across the rise of the feature level got 409 `key-reused`
 - [retry-refused-as-running](retry-refused-as-running.md): A retry of a saved change got 409 `running`
 - [retry-revives-revoked-token](retry-revives-revoked-token.md): A retry of a token's issue made a second, working token once the first was revoked
 - [retry-takes-installed-back](retry-takes-installed-back.md): A retry said `installed: false` after `true`
 - [return-to-a-wrong-table-unconfirms-changes](return-to-a-wrong-table-unconfirms-changes.md): Installed changes read as not installed once their tenant returned to a dead switch with a wrong table
+- [returned-member-calls-an-heir-a-stranger](returned-member-calls-an-heir-a-stranger.md): A member that had been away advised deleting a tenant that was put back
+- [returned-member-lifts-a-quarantine](returned-member-lifts-a-quarantine.md): At a member that had been away, a tenant's revert lifted a quarantine
 - [returning-controller-says-not-installed](returning-controller-says-not-installed.md): An input controller that had been out of touch ended waits with `installed: false`
 - [returning-device-is-up-but-dark](returning-device-is-up-but-dark.md): A device that returned from another namespace read as up, and carried nothing
 - [returning-member-answers-by-no-state](returning-member-answers-by-no-state.md): A returning member gave a final 409 or 404 before it had its state
@@ -614,10 +673,19 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [reused-ipv6-address-inherits-flows](reused-ipv6-address-inherits-flows.md): A port that got a public IPv6 address inherited its flows with the outside
 - [reused-name-revives-removed-node](reused-name-revives-removed-node.md): A removed node is heard again once its name is given to another
 - [reused-port-waits-at-a-balancer](reused-port-waits-at-a-balancer.md): A client outside that called a member directly and then through its balancer, from one port, could wait a minute
+- [revert-binds-anothers-interface](revert-binds-anothers-interface.md): A tenant's revert could bind an interface id that had been another tenant's
+- [revert-cuts-off-guests-unforced](revert-cuts-off-guests-unforced.md): After a restore, a revert cut off guests with no --force
+- [revert-frees-a-confined-port](revert-frees-a-confined-port.md): A revert took a locked port out of the subnet and groups in which an operator had confined it
+- [revert-gives-an-earlier-instances-metadata](revert-gives-an-earlier-instances-metadata.md): A revert gave a running guest the metadata of the instance before it
+- [revert-ignores-its-body](revert-ignores-its-body.md): A revert with dry_run in its body was saved
+- [revert-leaves-a-guest-unplugged](revert-leaves-a-guest-unplugged.md): A revert left a guest unplugged, or on an old switch, and said nothing
+- [revert-readmits-a-barred-tenant](revert-readmits-a-barred-tenant.md): The revert of a deleted tenant put it back on a segment from which it had been barred
 - [revocation-installed-beside-lost-rules](revocation-installed-beside-lost-rules.md): After a restore, a port's deletion was called installed while a switch still held its rules
 - [revocation-skips-left-switch](revocation-skips-left-switch.md): A revocation was `installed` while a switch that its tenant had left still held the rule
 - [revocation-waits-out-retry-after](revocation-waits-out-retry-after.md): A revocation in Neutron could wait out an earlier change's `Retry-After`
 - [revocations-fill-heap-with-answers](revocations-fill-heap-with-answers.md): One tenant's kept answers had no bound if each change took something away
+- [revocations-use-up-the-reserve](revocations-use-up-the-reserve.md): With full disks, one tenant could stop all reads
+- [revoked-client-keeps-its-cached-flow](revoked-client-keeps-its-cached-flow.md): A revoked client keeps its access, through a cached flow
 - [revoked-floating-connection-survives-migration](revoked-floating-connection-survives-migration.md): A revoked connection from outside went on after a migration
 - [revoked-flow-between-floating-ips-resumes](revoked-flow-between-floating-ips-resumes.md): A revoked flow between two floating IPs resumed, with no egress rule at either guest
 - [revoked-flow-resumes-behind-appliance](revoked-flow-resumes-behind-appliance.md): A revoked flow to a host behind an appliance resumed when the appliance's switch forgot it
@@ -627,7 +695,9 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [revoked-token-issues-another](revoked-token-issues-another.md): A revoked operator token issued a new one, and took a backup, at a follower that had been paused
 - [rotate-leaves-old-tokens](rotate-leaves-old-tokens.md): One lost answer stopped `tern token rotate` with old tokens alive
 - [routed-call-waits-for-a-migration](routed-call-waits-for-a-migration.md): A machine's call through a router waited for its guest's migration to end
+- [router-on-external-subnet-routes-nothing](router-on-external-subnet-routes-nothing.md): Under Neutron, a router's interface on an external network was ACTIVE and did nothing
 - [routerless-subnet-asks-as-its-gateway](routerless-subnet-asks-as-its-gateway.md): With broadcast, a subnet with no router can take `gateway_ip` from the guest that has it
+- [routers-take-floods-past-the-limit](routers-take-floods-past-the-limit.md): A router took a tenant with floods past 320 switches, and then no port could migrate
 - [rules-8-read-as-another-cluster](rules-8-read-as-another-cluster.md): Rules 8 read as another cluster's rules 4
 - [running-port-deleted-without-force](running-port-deleted-without-force.md): Deleting or patching a running port by name cut its guest off, with only a warning
 - [same-ping-id-shut-out-by-source-nat](same-ping-id-shut-out-by-source-nat.md): Of two guests that pinged one host with one id, the second got no answer
@@ -646,6 +716,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [second-process-votes-away-change](second-process-votes-away-change.md): A member that was replaced while it hung woke, and voted saved changes away
 - [second-revert-lifts-a-lock](second-revert-lifts-a-lock.md): A second revert to one moment lifted a lock and a quota
 - [second-upgrade-excuses-the-first](second-upgrade-excuses-the-first.md): A second `tern upgrade` exited with 0, and left undone what the first had
+- [second-wave-hides-an-overload](second-wave-hides-an-overload.md): From the second wave of an upgrade from 0.7.0, admission did not see the old tier
 - [self-removal-test-cuts-too-early](self-removal-test-cuts-too-early.md): The test of a leader that removes itself could cut the lines too early
 - [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
 - [server-reaches-its-clients-heir](server-reaches-its-clients-heir.md): A server with no egress rule reached whoever got its client's address
@@ -666,6 +737,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [silent-resolvers-stop-own-names](silent-resolvers-stop-own-names.md): Silent resolvers cost a guest its tenant's own names, and its metadata
 - [silent-server-stops-every-status](silent-server-stops-every-status.md): One silent Neutron server stopped the statuses of all projects
 - [slow-agent-judges-too-early](slow-agent-judges-too-early.md): An agent that started slowly judged a shared address too early
+- [slow-clock-makes-the-past-wrong](slow-clock-makes-the-past-wrong.md): One change under a slow clock made reads by time wrong
 - [slow-clocks-shut-out-the-last-disk](slow-clocks-shut-out-the-last-disk.md): Two empty members whose clocks were behind ignored the last disk for good
 - [slow-disks-and-a-pause-cost-many-elections](slow-disks-and-a-pause-cost-many-elections.md): With very slow disks, a short pause of the leader cost many elections
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
@@ -682,8 +754,10 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes outran one switch, with no 429
 - [small-cluster-refuses-the-optimizing-compiler](small-cluster-refuses-the-optimizing-compiler.md): A small cluster did not start with `--jvm=-XX:TieredStopAtLevel=4`
 - [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part
+- [smaller-pool-strands-provider-ports](smaller-pool-strands-provider-ports.md): A smaller pool stranded provider ports
 - [snapshot-hides-the-loss](snapshot-hides-the-loss.md): A snapshot past a lost entry hides its receipt
 - [snapshot-leaves-no-receipt](snapshot-leaves-no-receipt.md): A change that only a snapshot has gets no receipt
+- [snapshot-waits-for-room-under-a-lock](snapshot-waits-for-room-under-a-lock.md): A snapshot that waited for room froze its member
 - [sole-founder-takes-itself-for-an-old-copy](sole-founder-takes-itself-for-an-old-copy.md): A sole founder could take one confused replica for proof of a loss
 - [sound-switch-counts-as-lost](sound-switch-counts-as-lost.md): Sound gateways and members were saved as down on one replica's or one tier's word
 - [spare-enabled-skips-unseen-guests](spare-enabled-skips-unseen-guests.md): `spare_enabled` guarded nothing on a switch that awaited adoption
@@ -701,15 +775,18 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [stale-switch-write-undoes-change](stale-switch-write-undoes-change.md): A stale write-back of a switch undid its new `datapath_id`
 - [stale-write-revives-deleted-port](stale-write-revives-deleted-port.md): A stale write-back made a deleted resource again
 - [stalled-heir-takes-a-working-place](stalled-heir-takes-a-working-place.md): A logical node that is still cut off takes a working replica's place
+- [stalled-old-tier-pages-nobody](stalled-old-tier-pages-nobody.md): In a rollout, no alert fired when the old tier installed nothing
 - [stalled-replica-hides-dead-switch](stalled-replica-hides-dead-switch.md): A stalled replica hid the death of a switch that it had never heard of
 - [stalled-shard-counts-as-installing](stalled-shard-counts-as-installing.md): With the logical layer cut off from the chassis layer, the status said that changes were being installed
 - [stalled-twins-are-never-replaced](stalled-twins-are-never-replaced.md): Nodes that are heard but do no work keep their shards
 - [standby-forgotten-at-agents-restart](standby-forgotten-at-agents-restart.md): After an agent restarted, a standby port also got a shared address's packets
+- [status-advice-ends-a-halt](status-advice-ends-a-halt.md): The status called a dead old tier replaced, and its advice spread halted rules
 - [status-installed-passes-deleted-switch](status-installed-passes-deleted-switch.md): The status's `installed` passed a group that waited for a deleted switch
 - [status-installed-skips-unconfirmed-group](status-installed-skips-unconfirmed-group.md): The status's `installed` passed a group that a switch had not confirmed
 - [status-misses-expiring-certificates](status-misses-expiring-certificates.md): The status did not warn of a switch's expiring certificate, nor of the answering node's
 - [status-page-counts-wrongly](status-page-counts-wrongly.md): The status page called drained and dead nodes serving, and loading ones down
 - [status-page-misleads](status-page-misleads.md): The status page called a paused or deleted switch up to date, and hid that nothing was installed
+- [status-page-misleads-in-a-rollout](status-page-misleads-in-a-rollout.md): The status page was green after a failed upgrade, and amber in a sound one
 - [status-says-refused-changes-are-saved](status-says-refused-changes-are-saved.md): Beside a dead logical shard, the status said that changes were saved, while nearly all got a 429
 - [status-wrong-after-replacing-input](status-wrong-after-replacing-input.md): After an input controller was replaced, the status advised starting the removed one
 - [stopped-cluster-is-reported-as-a-crash](stopped-cluster-is-reported-as-a-crash.md): `upgrade` and `resize` report a stopped local cluster as a crash
@@ -734,9 +811,11 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [syn-against-a-turned-entry-is-lost](syn-against-a-turned-entry-is-lost.md): On the kernel datapath, a crashed client cannot reconnect from its port through a floating IP whose gateway heard the server first
 - [syn-against-an-entry-is-misjudged](syn-against-an-entry-is-misjudged.md): A SYN against a half-open entry was judged as if it went the other way
 - [system-tests-race-in-their-set-up](system-tests-race-in-their-set-up.md): Three system tests could fail by a race in their own set-up
+- [taken-ofport-drops-a-port-from-a-revert](taken-ofport-drops-a-port-from-a-revert.md): A revert left a port out, or was refused, if its ofport was taken while it was worked out
 - [tenant-learns-external-network](tenant-learns-external-network.md): A refusal told a tenant the pool of an external network
 - [tenant-prune-repeat-never-installed](tenant-prune-repeat-never-installed.md): With a tenant's token, the advised repeat of `apply --prune --wait` always exited with 5
 - [tenant-request-stops-every-member](tenant-request-stops-every-member.md): One change from any tenant stopped all input controllers, and again at every restart
+- [tenant-takes-anothers-mac](tenant-takes-anothers-mac.md): A tenant could choose another's MAC on a segment
 - [tenants-empty-event-says-too-much](tenants-empty-event-says-too-much.md): A tenant's event with no `ops` came while earlier groups were not installed
 - [tenants-export-with-limits-is-refused](tenants-export-with-limits-is-refused.md): A tenant could not put a port back from its export if the port had had limits
 - [tenants-return-to-gateway-without-uplink](tenants-return-to-gateway-without-uplink.md): Tenants were moved back to a gateway that had no uplink
@@ -755,10 +834,12 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [trace-runs-input-controller-out-of-memory](trace-runs-input-controller-out-of-memory.md): One trace could run an input controller out of memory
 - [trace-says-router-address-answers](trace-says-router-address-answers.md): A trace said that a router's outside address answers pings
 - [trace-to-port-follows-another](trace-to-port-follows-another.md): A trace to a port said `delivered`, for another port with the same address
+- [traded-vlans-stay-crossed](traded-vlans-stay-crossed.md): Under Neutron, two networks that traded their VLANs stayed on each other's
 - [trust-disk-succeeds-in-vain](trust-disk-succeeds-in-vain.md): `trust-disk` answered 200 where it had done nothing
 - [tunnel-option-is-not-mended](tunnel-option-is-not-mended.md): A wrong `dst_port` on the Geneve port was never mended
 - [tutorial-reuses-a-folder](tutorial-reuses-a-folder.md): The README's third example failed after its second
 - [two-descriptions-last-wins](two-descriptions-last-wins.md): Two different descriptions of one resource were accepted, and the last won
+- [two-local-commands-lose-an-update](two-local-commands-lose-an-update.md): A local cluster forgot the nodes that were added while `tern chaos` held a fault
 - [two-migrations-in-turn-cut-connection](two-migrations-in-turn-cut-connection.md): A connection was cut when its two ends migrated in turn
 - [two-values-for-one-parameter](two-values-for-one-parameter.md): `?dry_run=true&dry_run=false` saved, and a body's `cascade` outranked `?cascade=false`
 - [typed-names-mislead-commands](typed-names-mislead-commands.md): A name typed with a blank or a combining accent misled `drain` and `token`
@@ -773,6 +854,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [unknown-plugin-is-ignored](unknown-plugin-is-ignored.md): Under Neutron 29, isolated ports reached each other
 - [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway served its old tenant (a limit if nothing names or hears it)
 - [unplugged-device-is-still-fed](unplugged-device-is-still-fed.md): A device that is taken off the bridge gets its port's packets while nobody can strike it out
+- [unproven-echo-reply-contests-a-ping](unproven-echo-reply-contests-a-ping.md): An echo reply that nobody vouches for makes a running ping need an ingress rule
 - [unread-table-confirms](unread-table-confirms.md): After a restart, a change was called installed on a table that nobody had read
 - [unread-tables-crowd-out-awaited-ones](unread-tables-crowd-out-awaited-ones.md): After a cold start, small changes stood behind tables that no change waited for
 - [untagged-rule-outlives-repair](untagged-rule-outlives-repair.md): A rule that was added by hand for untagged frames was never removed, and never reported
@@ -786,10 +868,16 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [user-space-switch-sets-a-new-tap-down](user-space-switch-sets-a-new-tap-down.md): On the user-space datapath, a guest's new tap could stay down
 - [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
 - [virtual-ip-at-the-gateway-is-dark](virtual-ip-at-the-gateway-is-dark.md): Neutron took a virtual IP at the gateway's address, which got no packets
+- [virtual-ip-goes-dark-after-move-from-ovn](virtual-ip-goes-dark-after-move-from-ovn.md): A virtual IP went dark in the move from OVN
+- [virtual-ip-goes-to-another-tenant](virtual-ip-goes-to-another-tenant.md): A virtual IP on a segment was allocated to another tenant
 - [virtual-ip-in-a-range-is-dark](virtual-ip-in-a-range-is-dark.md): Under Neutron, a virtual IP that lay only in a pair's range got no packets
 - [visit-to-a-wrong-table-unconfirms-changes](visit-to-a-wrong-table-unconfirms-changes.md): A tenant's older changes read as not installed while it had a port on a table that was wrong before it came
+- [visitor-freezes-shared-address-group](visitor-freezes-shared-address-group.md): Under Neutron, a visitor could stop a project from adding to its own address group
+- [visitor-poisons-owners-names](visitor-poisons-owners-names.md): A visitor on a shared network takes calls to the owner's names
 - [visitor-sees-owners-other-names](visitor-sees-owners-other-names.md): Under Neutron, a guest on a shared network could look up the names on its owner's other networks
+- [vlan-guest-leaves-untagged](vlan-guest-leaves-untagged.md): Under Neutron, a VLAN guest's frames could leave untagged
 - [vlan-leaves-untagged](vlan-leaves-untagged.md): Under Neutron, a VLAN network's frames left a plain uplink untagged
+- [vlan-passes-on-too-soon](vlan-passes-on-too-soon.md): A VLAN passed to another tenant while a hypervisor still served the last one
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
 - [vrrp-with-a-virtual-mac-has-two-masters](vrrp-with-a-virtual-mac-has-two-masters.md): keepalived with `use_vmac` had two masters
 - [wait-for-up-ends-on-a-namesake](wait-for-up-ends-on-a-namesake.md): A change's `wait=up` ended on a port that had replaced the one written
@@ -797,13 +885,17 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [waiting-prefix-reads-as-exhausted](waiting-prefix-reads-as-exhausted.md): `cidr6: auto` said `exhausted` while a prefix was only waiting
 - [waiting-read-outlives-its-token](waiting-read-outlives-its-token.md): A read that waited at a lagging member could answer a token that was revoked meanwhile
 - [waiting-read-shows-unbound-port-up](waiting-read-shows-unbound-port-up.md): A read with `wait=up` could show a disabled, unbound port as up
+- [waiting-reverts-fill-the-heap](waiting-reverts-fill-the-heap.md): Reverts that waited for a dead switch ran an input controller out of memory
 - [watched-tap-stays-dark](watched-tap-stays-dark.md): A rebooted guest stayed dark if tcpdump watched its tap
+- [way-back-to-ovn-revives-revoked-access](way-back-to-ovn-revives-revoked-access.md): The way back to OVN let revoked traffic through for a while
 - [way-out-reaches-tunnels](way-out-reaches-tunnels.md): A tenant could reach a tunnel's end through its way out
 - [weak-etag-gets-untrue-412](weak-etag-gets-untrue-412.md): A weak ETag got a 412 that said the resource had changed
 - [wide-change-starves-on-unsettled](wide-change-starves-on-unsettled.md): A change that moved many ports got 503 for as long as other tenants moved theirs
 - [widening-needs-force-at-030](widening-needs-force-at-030.md): At a member of 0.3.0, widening a subnet asks for `--force`
 - [woken-controller-says-overloaded](woken-controller-says-overloaded.md): An input controller that woke from a pause answered 429
 - [woken-member-saves-late-change](woken-member-saves-late-change.md): An input controller that woke from a pause could save a change that had lain there too long
+- [woken-standby-confirms-on-an-edited-table](woken-standby-confirms-on-an-edited-table.md): A standby that woke alone confirmed changes on a table that had been edited
 - [wrong-dead-table-holds-up-tenant-that-left](wrong-dead-table-holds-up-tenant-that-left.md): A dead switch with a wrong table held up every change of a tenant that had left it
 - [wrong-member-on-duty](wrong-member-on-duty.md): A member acted on what it had seen while cut off, and none stepped in for a leader with a hung disk
+- [wrong-renewal-sticks](wrong-renewal-sticks.md): The first renewed certificate stuck, even if it was wrong
 - [zeroed-log-end-loses-saved-changes](zeroed-log-end-loses-saved-changes.md): A log whose end was zeroed read as a shorter log, and saved changes vanished unseen
