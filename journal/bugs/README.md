@@ -49,6 +49,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
+- [revocation-is-late-beside-many-connections](revocation-is-late-beside-many-connections.md): On an older user-space switch, a revocation is late beside many connections
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [senders-groups-drop-a-fragmented-flood](senders-groups-drop-a-fragmented-flood.md): A sender's groups make a fragmented flood vanish on every switch
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again

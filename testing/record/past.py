@@ -114,6 +114,15 @@ def is_as_strict(earlier: dict, later: dict) -> bool:
     )
 
 
+def deleted_between(judge: "Judge", tenant: str, first: int, last: int) -> set:
+    """Also what one change has deleted and made again."""
+    names = set()
+    for r in range(first + 1, last):
+        names |= judge.states[r - 1].get(tenant, {}).keys() - judge.states[r].get(tenant, {}).keys()
+        names |= {(op["kind"], op.get("tenant"), op["name"]) for op in judge.changes[r]["ops"] if op["op"] == "delete"}
+    return names
+
+
 def judge_reverts(judge: "Judge") -> None:
     sends: dict[str, list[dict]] = {}
     for line in judge.by["revert"]:
@@ -138,14 +147,14 @@ def judge_reverts(judge: "Judge") -> None:
         held = first["who"] != "operator" or any(it.get("locked") for it in before.values())
         answers = [line["answer"] for line in tries if line["status"] == 200]
         named = {key_of(it) for answer in answers for it in answer.get("not_restored", ())}
-        wrong = [name for name in wrong if name not in named and (answers or not held)]
+        wrong = [name for name in wrong if not held or (answers and name not in named)]
         # Only such a port can get another guest, or that guest's restraints.
-        deletes = any(at < r < revision for r in judge.deleted["port", tenant])
+        deleted = deleted_between(judge, tenant, at, revision)
         replaced = {
             name
             for name in then.keys() & before.keys()
             if name[0] == "port"
-            and (deletes or ANY in (ids := (then[name]["iface_id"], before[name]["iface_id"])) or ids[0] != ids[1])
+            and (name in deleted or ANY in (ids := (then[name]["iface_id"], before[name]["iface_id"])) or ids[0] != ids[1])
         }
         judge.check("a revert leaves the tenant as it was", not wrong, key, revision, at, wrong[:3])
         lifted = [
@@ -164,7 +173,7 @@ def judge_reverts(judge: "Judge") -> None:
                 (name, field)
                 for name in before.keys() & after.keys()
                 # A later port that is only a name gives way to the guest that the tenant deleted.
-                if not (deletes and name in replaced and not before[name].get("switch") and not before[name].get("locked"))
+                if not (name in deleted and name in then and not before[name].get("switch") and not before[name].get("locked"))
                 for field in PLACEMENT
                 if ANY not in (pair := (before[name].get(field), after[name].get(field))) and pair[0] != pair[1]
             ]

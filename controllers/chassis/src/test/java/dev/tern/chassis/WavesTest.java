@@ -269,7 +269,10 @@ class WavesTest {
     bed.inputHost.kill();
     Loop loop = bed.world.host("input-0").newLoop("confirm");
     var restarted = new Installs(loop, () -> AppliedLog.NOTHING, _ -> {});
+    bed.world.cutOneWay("input-0", "new-0");
     restarted.start(new Endpoint("input-0", 1002, false));
+    bed.world.run(ofSeconds(10));
+    bed.world.heal();
     bed.until(() -> restarted.releases.taken() != null);
     assertThat(restarted.releases.taken()).isEqualTo(inFirstWave);
   }

@@ -163,8 +163,7 @@ class RevertPlanTest {
       } catch (Refusal refusal) {
         assertThat(refusal)
             .message()
-            .containsPattern(
-                "another has its name|is taken by|its quota|external_network|ask another");
+            .containsPattern("another has its name|is taken by|its quota|external_network");
       }
     }
     assertThat(reverted).isGreaterThan(100);

@@ -4,12 +4,15 @@ import static dev.tern.system.stacks.Rules.in;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.Json;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -82,6 +85,30 @@ class RevokedFlowsTest extends AtAGateway {
     Site.await("all are let in", () -> arrivesTwice(22));
     allow(Stream.empty());
     Site.await("the offices are stopped", () -> clients.stream().noneMatch(it -> arrives(it, 22)));
+  }
+
+  @Test
+  @KnownBug(value = "revocation-is-late-beside-many-connections", sometimes = true)
+  void aRevocationActsWithinMillisecondsBesideManyConnections() throws InterruptedException {
+    server = silent("vm", "10.0.1.2", "hv-1", WEB, SSH);
+    outside.floatTo("vm");
+    Site.await("it is let in", () -> arrivesTwice(22));
+    List<String> others =
+        IntStream.range(1024, 41_024)
+            .mapToObj(from -> packet(Kind.UDP, Outside.as(OTHER, from), Outside.floating(81)))
+            .map(each -> hex(each.bytes()))
+            .toList();
+    for (int first = 0; first < others.size(); first += 200) {
+      site.rack().call("inject", Outside.MACHINE, others.subList(first, first + 200));
+      outside.inject(call(OTHER, 22));
+    }
+    server.overheard();
+
+    allow(Stream.empty());
+    Thread.sleep(20);
+    outside.inject(call(OTHER, 22));
+    var heard = server.overheard();
+    KnownBugs.demand(() -> assertThat(heard).noneMatch(Frames::isIp));
   }
 
   /** The second packet, of a known connection, makes the wide kind of flow. */

@@ -16,6 +16,10 @@ class SavedNumbersTest extends OldPorts {
     super(site);
   }
 
+  void restartWith(String host, String savedRules) {
+    site.rack().call("restart_in_order", host, savedRules);
+  }
+
   @Test
   void aDisabledPortGetsNothingUnderOlderRules() throws IOException {
     moveOntoTheRack(false);
@@ -30,7 +34,7 @@ class SavedNumbersTest extends OldPorts {
       Site.await("it is cut off", () -> attempt("web-1", "app-2", Site.UNTIL_OVERTAKEN).isNull());
       site.rack().call("hold_controllers", host, true);
       site.shell(host, "sleep 1"); // Meanwhile ovs-ctl restarts the database.
-      site.rack().call("restart_in_order", host, restore);
+      restartWith(host, restore);
       Site.await(
           "the agent has noticed",
           () -> site.shell(host, "ovs-ofctl dump-flows br-int table=249").contains("table=249"));

@@ -48,8 +48,12 @@ class SavedRulesTest {
     site.awaitTheAgentsReading("hv-1");
   }
 
+  void restartWith(String savedRules) {
+    site.rack().call("restart_in_order", "hv-1", savedRules);
+  }
+
   private void restart() {
-    site.rack().call("restart_in_order", "hv-1", restore);
+    restartWith(restore);
     site.forgetCachedVerdicts();
   }
 
