@@ -82,5 +82,9 @@ Every full run of `.ci/run` since this design, on 32 cores.
 | `e1bf37e4` | 25 | passed | none | |
 | `77cd3532`, on 29 cores, with other tests beside it at a low priority | 39 | 4,089, 1, 69 | `IncrementalCompilerTest`, with a fixed seed | [Two new rules were not counted](bugs/provider-routers-answers-are-not-counted.md). The run was long because the audit's job takes every core when there are under 32 |
 | `a23d1c54`, with a small cluster under load beside it for 24 minutes | 29 | 4,094, 0, 71 | none | |
+| `12018a98`, with six runnable threads for each core; stopped after 28 minutes | | | `record` | Its judge did not know the empty patch of a quiet rollout, and demanded equal restraints of a revert. That case was not kept, and [the new judge](checks-0.9.0.md#fault-tests-that-changed) allows stricter ones |
+| | | | `upgrade` | The upgrade outlasted its load, which is now longer |
+| | | | `neutron` | The job passed its 20 minutes, and is now two |
+| `72c329fc`, with testers' scripts beside its untimed jobs | 39 | 4,375, 0, 77 | none | |
 
 Outside those runs, `UnreadOutputTest` failed once on starved cores, with empty output. By reading, the JDK may drain the pipe when the process exits, before the test has read it. The test now reads a named pipe of its own.
