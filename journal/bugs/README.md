@@ -35,6 +35,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [neighbour-discovery-names-another-mac](neighbour-discovery-names-another-mac.md): A provider guest's neighbour discovery can name another MAC
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
 - [networkmanager-loses-ipv6-at-each-advertisement](networkmanager-loses-ipv6-at-each-advertisement.md): A guest with NetworkManager loses IPv6 for a second or two each minute
+- [old-agent-keeps-exact-flows](old-agent-keeps-exact-flows.md): After going back to an older agent, IGMP outlives a revocation
 - [open-port-with-a-new-mac-gets-no-answers](open-port-with-a-new-mac-gets-no-answers.md): An open port whose guest changes its MAC gets no answers at its own address
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
 - [options-behind-fragment-header-are-lost](options-behind-fragment-header-are-lost.md): On the user-space datapath, a filtered port loses IPv6 datagrams that have destination options behind their fragment header
